@@ -178,7 +178,10 @@ impl Record for Verified {
             Verified(
                 self.nodes,
                 self.bytes,
-                self.damaged.len() + self.damaged_deltas.len() + self.attachments.damaged.len()
+                self.damaged.len()
+                    + self.damaged_deltas.len()
+                    + self.attachments.damaged.len()
+                    + self.lost_commits as usize
             )
         )
     }

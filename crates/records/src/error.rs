@@ -79,6 +79,11 @@ pub enum Error {
     Held(Box<crate::Hold>),
     #[error("{0}")]
     Unconfirmed(Box<crate::Unconfirmed>),
+    #[error(
+        "the bundle has been applied, but {maker} runs an earlier release, and has left out {what}. Keep its disk, and \
+        sync an upgraded copy of it, as the guide to upgrading says"
+    )]
+    BundleLacks { maker: String, what: String },
     #[error("{0}")]
     Invalid(String),
     #[error(
@@ -91,6 +96,12 @@ pub enum Error {
         .dir.display()
     )]
     BackupLacks { dir: PathBuf, count: usize, first: String },
+    #[error(
+        "the backup in {} lacks {count} of the old commits, which damage has taken from this depot. Keep earlier \
+        backups, mend the depot with `larch verify --repair-from`, and then update this one",
+        .dir.display()
+    )]
+    BackupLacksHistory { dir: PathBuf, count: u64 },
     #[error("the backup in {} has {what}, or keep it and back up into a new directory", .dir.display())]
     LastCopy { dir: PathBuf, what: String },
     #[error("malformed {0}")]
@@ -243,6 +254,7 @@ impl Error {
             Error::Refused(_)
             | Error::Held(_)
             | Error::Unconfirmed(_)
+            | Error::BundleLacks { .. }
             | Error::Paused
             | Error::OtherOwner { .. } => ErrorKind::Refused,
             Error::Peer(_)
@@ -253,6 +265,7 @@ impl Error {
             | Error::Transfer(_) => ErrorKind::Peer,
             Error::EditsLost(_)
             | Error::BackupLacks { .. }
+            | Error::BackupLacksHistory { .. }
             | Error::Malformed(_)
             | Error::Delta(_)
             | Error::Tree(larch_tree::Error::Damaged { .. }) => ErrorKind::Damaged,

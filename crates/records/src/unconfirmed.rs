@@ -10,7 +10,7 @@ use crate::{Error, Result};
 /// What a replica holds that the depot which it has just asked does not.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Unconfirmed {
-    /// From a depot: its commits, whether merged, waiting, held or barred.
+    /// From a depot, its commits, whether merged, waiting, held or barred. From a van, other crews' that it carries.
     pub commits: u64,
     /// From a depot that ends a round of bundles: the commits that it has gained since it began the round.
     pub newer_commits: u64,
@@ -20,8 +20,10 @@ pub struct Unconfirmed {
     pub doubted_words: u64,
     /// From a depot: whether it is still served, and so may take more work after the answer.
     pub is_served: bool,
-    /// From a van: whether a program kept saving until the wait ended.
+    /// Whether a program kept saving until the wait or the sync ended.
     pub has_newer_saves: bool,
+    /// Whether the depot that was asked has damage that it could not mend, and so cannot say what it holds.
+    pub is_depot_damaged: bool,
     /// From a depot, the attachments that it keeps. From a van, those that it attached or carries.
     pub attachments: AttachmentCount,
     /// From a depot: its purges.
@@ -78,6 +80,7 @@ impl Unconfirmed {
             doubted_words: 0,
             is_served: false,
             has_newer_saves: false,
+            is_depot_damaged: false,
             ..self
         }
     }
@@ -101,6 +104,7 @@ impl Unconfirmed {
             doubted_words,
             is_served,
             has_newer_saves,
+            is_depot_damaged,
             attachments,
             purges,
             local_work,
@@ -118,7 +122,8 @@ impl Unconfirmed {
         let doubted = (*doubted_words > 0)
             .then(|| "the purges or policies that `larch status` asks you to repeat or dismiss".into());
         let served = is_served.then(|| "any work that comes later, since this depot is still served".into());
-        counted.chain(decided).chain(doubted).chain(local).chain(served).collect()
+        let damaged = is_depot_damaged.then(|| "whatever the damage on its disk has taken".into());
+        counted.chain(decided).chain(doubted).chain(local).chain(served).chain(damaged).collect()
     }
 }
 
@@ -134,6 +139,9 @@ impl fmt::Display for Unconfirmed {
         }
         if self.is_served {
             write!(out, ". To retire this depot, stop serving it and try again")?;
+        }
+        if self.is_depot_damaged {
+            write!(out, ". Mend that depot until `larch verify` passes there, and try again")?;
         }
         if !self.local_work.is_empty() {
             write!(out, ". A local branch or tag is never sent, so merge it or delete it")?;

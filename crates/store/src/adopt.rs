@@ -24,6 +24,11 @@ impl Store {
         Store::open_in(directory, Options::default())
     }
 
+    /// Whether opening the store in `dir` for writing would shut Larch 0.1 out.
+    pub fn has_format_1(disk: Arc<dyn Disk>, dir: &Path) -> Result<bool> {
+        Ok(read_head(&Directory::new(disk, dir))?.1 < FORMAT_2)
+    }
+
     /// Makes a store in `dir` whose only record, named `record`, holds `trees` from the store in `from`.
     ///
     /// Segments of bulk data are hard-linked, or copied across file systems. No record of `from` comes

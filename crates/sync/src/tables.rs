@@ -12,6 +12,9 @@ use crate::exchange::{joining, setbacks, sightings, step};
 take_on! {
     from larch_core;
 
+    [bundle::applied]
+    APPLIED_BUNDLES: String => Hash;
+
     [bundle::attachments]
     ATTACHMENTS_BY_BUNDLE: () => Vec<Id>;
     ATTACHMENTS_TO_HAND_OVER: () => Vec<Id>;

@@ -14,7 +14,7 @@ crate::tables::own_tables!();
 /// The most edits in a step of mainline, unless it is one commit. Anything larger is a bulk load.
 pub const LARGEST_STEP: u64 = 4_000_000;
 
-const WRITE_OFF_TAG: &str = "before-write-off-";
+pub(super) const WRITE_OFF_TAG: &str = "before-write-off-";
 
 pub fn current(session: &Session) -> Result<Retained> {
     Ok(tables::MAINLINE.get(session, &())?.unwrap_or_default())

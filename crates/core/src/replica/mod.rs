@@ -65,7 +65,6 @@ mod superseding;
 pub mod timeline;
 mod transaction;
 mod transfers;
-mod unconfirmed;
 pub(crate) mod underway;
 pub mod undo;
 pub mod unmergeable;
@@ -124,8 +123,7 @@ pub use transfers::{LinkReport, OwnWork, Remaining, Reporter, Transfers, Whereab
 pub use underway::{Ahead, Holder, Underway};
 pub use undo::{Caller, Interface};
 pub use upkeep::Verified;
-pub(crate) use wait::Receipted;
-pub use wait::{Goal, Tickets, Wait};
+pub use wait::{Goal, Receipted, Tickets, Wait};
 pub use watch::{Changed, Watch};
 
 use crate::tables::{IDENTITY, UNFINISHED_BACKUP};
@@ -218,14 +216,19 @@ impl Replica {
         require_owner(dir)?;
         threads::require(threads::FOR_LOCAL_WORK)?;
         let open = |options| {
+            let as_it_is = || Ok(Store::open_read_only(environment.disk.clone(), dir, options)?);
+            // Larch 0.1 did not mark its backups.
+            if only_reads && Store::has_format_1(environment.disk.clone(), dir)? {
+                return as_it_is();
+            }
             let store = Store::open_with(environment.disk.clone(), dir, options)?;
-            if !migration::is_earlier_backup(&store)? {
-                migrated(store)
-            } else if only_reads {
+            if only_reads && migration::is_due(&store)? {
                 drop(store);
-                Ok(Store::open_read_only(environment.disk.clone(), dir, options)?)
-            } else {
+                as_it_is()
+            } else if migration::is_earlier_backup(&store)? {
                 migration::put_off(store)
+            } else {
+                migrated(store)
             }
         };
         let stays_a_device =

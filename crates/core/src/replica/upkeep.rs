@@ -26,6 +26,8 @@ pub struct Verified {
     pub damaged_deltas: Vec<Hash>,
     /// Whether any of those nodes and deltas is wrong or missing. If not, reads failed, and they may all be sound.
     pub has_wrong_bytes: bool,
+    /// On a depot or its backup: how many old commits earlier damage has taken, and no peer has given back.
+    pub lost_commits: u64,
     /// What was found of the attachments.
     pub attachments: super::VerifiedAttachments,
 }
@@ -45,6 +47,7 @@ impl Replica {
             && self.may_tidy()
             && self.gets_round(&damaged)
             && self.store().verify_observed(on_progress)?.damaged.is_empty();
+        self.note_damage(!damaged.is_empty() && !only_in_deleted_work);
         // A pack stays aside only while some commit of it is nowhere else here.
         set_aside.retain(|it| PACKS_ASIDE.key_in(&it.record).is_some());
         has_wrong_bytes |=
@@ -55,7 +58,9 @@ impl Replica {
             super::steps::parcels::set_aside_damaged_parcels(self)?.into_iter().unzip();
         let has_wrong_bytes = has_wrong_bytes || flaws.contains(&Flaw::WrongBytes);
         let attachments = self.attachments().verify(self.may_tidy(), on_progress)?;
+        let lost = rescue::unless_damaged(self.inventory()?.lost_history())?;
         Ok(Verified {
+            lost_commits: lost.map_or(0, |it| it.count()),
             attachments,
             nodes,
             bytes,

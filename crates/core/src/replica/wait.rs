@@ -28,9 +28,19 @@ plain_record!(Receipted, Tickets);
 /// otherwise never let it end.
 const MOST_RECEIPTS: u32 = 3;
 
-/// The crew's unmerged commits that a depot had, by the last receipt for [`Goal::Delivered`].
+/// A wait asks again about the commits that the van carries, after so small a share of its time so far.
+const PAUSE_SHARE: u32 = 4;
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// What the last receipt that closed a ticket covered.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Receipted(BTreeSet<CommitId>);
+pub struct Receipted {
+    /// The unmerged commits here that the depot had.
+    pub commits: BTreeSet<CommitId>,
+    /// On a device: how many of its own the depot has merged and does not hold.
+    pub merged_commits_lacked: u64,
+    pub is_depot_damaged: bool,
+}
 
 /// A queue for each [`Goal`].
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -63,7 +73,8 @@ impl Tickets {
 /// Beside a program that keeps saving, it ends with [`Error::Unconfirmed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
-    /// During the wait, a depot held all the work of the default branch, and all that was attached here.
+    /// During the wait, a depot held all the work of the default branch, all that was attached here, and all that the van
+    /// carries for other crews.
     /// If something else is only here, such as a local branch, the wait ends with [`Error::Unconfirmed`].
     Delivered,
     /// That work is in mainline too, and the default branch has all the mainline that a depot had at some
@@ -92,11 +103,15 @@ pub struct Wait {
     /// How many waits for any goal had begun, with this one.
     number: u64,
     excuses_local: bool,
+    /// Whether it goes on until nothing would be lost with this disk.
+    covers_the_disk: bool,
+    began: Instant,
 }
 
 struct Attempt {
     ticket: u64,
-    /// How many tickets the wait has taken.
+    taken: Instant,
+    /// How many tickets the wait has taken for the crew's own work.
     count: u32,
     has_left_newer_work: bool,
 }
@@ -104,10 +119,16 @@ struct Attempt {
 impl Wait {
     const POLL_EVERY: Duration = Duration::from_millis(50);
 
-    /// Lets it succeed although some work is only here: local branches and tags, other crews' attachments that a depot
-    /// refuses, missing ones that the branch does not name, and what a busy program has saved since the wait began.
+    /// Lets it succeed although some work is only here: local branches and tags, other crews' commits and
+    /// attachments, missing ones that the branch does not name, and what a busy program has saved since the wait began.
     pub fn except_local(self) -> Wait {
-        Wait { excuses_local: true, ..self }
+        Wait { excuses_local: true, covers_the_disk: false, ..self }
+    }
+
+    /// Has a wait for [`Goal::Current`] cover all that one for [`Goal::Delivered`] does.
+    #[doc(hidden)]
+    pub fn and_delivered(self) -> Wait {
+        Wait { covers_the_disk: !self.excuses_local, ..self }
     }
 
     /// Waits for at most `timeout`, and says whether the goal has been reached.
@@ -130,17 +151,27 @@ impl Wait {
 
     /// What would be lost with this disk, now that the wait has ended.
     pub fn unconfirmed(&self) -> Result<Unconfirmed> {
-        let rest = self.replica.unconfirmed()?;
-        Ok(Unconfirmed { has_newer_saves: self.has_newer_work()?, ..rest })
+        let inventory = self.replica.inventory()?;
+        let session = &inventory.session;
+        let Receipted { commits: covered, merged_commits_lacked, is_depot_damaged } =
+            RECEIPTED.get(session, &())?.unwrap_or_default();
+        let own = OwnWork::read(&self.replica, session)?.commits;
+        let mut carried = inventory.unmerged_commits()?;
+        carried.retain(|id| !own.contains_key(id) && !covered.contains(id));
+        Ok(Unconfirmed {
+            commits: carried.len() as u64 + merged_commits_lacked,
+            has_newer_saves: self.has_newer_work(session)?,
+            is_depot_damaged,
+            ..inventory.unconfirmed()?
+        })
     }
 
     /// Whether the crew's branch has work that is short of the goal, although the ticket is closed.
-    fn has_newer_work(&self) -> Result<bool> {
-        let session = self.replica.session()?;
-        let OwnWork { saves, commits, .. } = OwnWork::read(&self.replica, &session)?;
-        let Receipted(covered) = match self.goal {
-            Goal::Delivered => RECEIPTED.get(&session, &())?.unwrap_or_default(),
-            Goal::Current => Receipted::default(),
+    fn has_newer_work(&self, session: &Session) -> Result<bool> {
+        let OwnWork { saves, commits, .. } = OwnWork::read(&self.replica, session)?;
+        let covered = match self.goal {
+            Goal::Delivered => RECEIPTED.get(session, &())?.unwrap_or_default().commits,
+            Goal::Current => BTreeSet::new(),
         };
         Ok(saves.is_some() || commits.keys().any(|id| !covered.contains(id)))
     }
@@ -156,21 +187,31 @@ impl Wait {
         if let Some(hold) = hold.filter(|_| self.goal == Goal::Current) {
             return Err(Error::Held(hold.into()));
         }
-        let left = if self.goal == Goal::Delivered && !self.excuses_local {
+        let left = if self.covers_the_disk {
             self.unconfirmed()?
         } else {
-            Unconfirmed { has_newer_saves: self.has_newer_work()?, ..Unconfirmed::default() }
+            let has_newer_saves = self.has_newer_work(&self.replica.session()?)?;
+            Unconfirmed { has_newer_saves, ..Unconfirmed::default() }
         };
         if left.attachments.count > 0 && left.obstacle.is_none() {
             return Ok(false);
         }
         if left.has_newer_saves && attempt.count < MOST_RECEIPTS {
-            attempt.ticket = self.replica.take_ticket(self.goal)?.0[self.goal as usize].taken;
             attempt.count += 1;
-            return Ok(false);
+            return self.ask_again(&mut attempt).map(|()| false);
+        }
+        if left.commits > 0 && !left.has_newer_saves {
+            let is_due = attempt.taken.elapsed() >= SHORTEST_PAUSE.max(self.began.elapsed() / PAUSE_SHARE);
+            return if is_due { self.ask_again(&mut attempt).map(|()| false) } else { Ok(false) };
         }
         attempt.has_left_newer_work = left.has_newer_saves;
         if self.excuses_local { Ok(true) } else { left.require_none().map(|()| true) }
+    }
+
+    fn ask_again(&self, attempt: &mut Attempt) -> Result<()> {
+        attempt.ticket = self.replica.take_ticket(self.goal)?.0[self.goal as usize].taken;
+        attempt.taken = Instant::now();
+        Ok(())
     }
 
     fn is_closed(&self, ticket: u64) -> Result<bool> {
@@ -206,9 +247,16 @@ impl Replica {
         Ok(Wait {
             replica: self.clone(),
             goal,
-            attempt: Mutex::new(Attempt { ticket, count: 1, has_left_newer_work: false }),
+            attempt: Mutex::new(Attempt {
+                ticket,
+                taken: Instant::now(),
+                count: 1,
+                has_left_newer_work: false,
+            }),
             number: tickets.taken(),
             excuses_local: false,
+            covers_the_disk: goal == Goal::Delivered,
+            began: Instant::now(),
         })
     }
 
@@ -217,7 +265,7 @@ impl Replica {
         self.despite_full_disk(|| self.update_record(TICKETS.writable(), take))
     }
 
-    /// Closes the tickets up to `ticket`, given a receipt for `delivered` from a depot whose mainline was `depots`.
+    /// Closes the tickets up to `ticket`, given a `receipt` from a depot whose mainline was `depots`.
     /// False if another receipt is needed: the goal is not reached, or the crew has worked on meanwhile.
     /// `owed` has the crew's commits at a moment after the ticket was taken, if those had all its saves.
     #[doc(hidden)]
@@ -225,10 +273,11 @@ impl Replica {
         &self,
         goal: Goal,
         ticket: u64,
-        delivered: &BTreeSet<CommitId>,
+        receipt: &Receipted,
         owed: Option<&BTreeSet<CommitId>>,
         depots: MainlineId,
     ) -> Result<bool> {
+        let delivered = &receipt.commits;
         // Saves that come back from a rescue are older than they look.
         let owed = if self.has_readable_edits_aside(&self.session()?)? { None } else { owed };
         self.take_back_edits_if_able()?;
@@ -253,9 +302,8 @@ impl Replica {
         if !is_reached || is_overtaken && owed.is_none() || self.has_readable_edits_aside(&session)? {
             return Ok(false);
         }
-        if goal == Goal::Delivered {
-            self.update_record(RECEIPTED.writable(), |it| it.0 = commits.into_keys().collect())?;
-        }
+        let commits = delivered & &self.inventory()?.unmerged_commits()?;
+        self.update_record(RECEIPTED.writable(), |it| *it = Receipted { commits, ..*receipt })?;
         self.update_record(TICKETS.writable(), |tickets| {
             let queue = &mut tickets.0[goal as usize];
             queue.closed = queue.closed.max(ticket);

@@ -29,8 +29,12 @@ schema! {
     TALLY = "copies-tally", () => custody::Tally, Derived;
     /// On a van: the commits of its mainline that it has yet to take a second copy of.
     UNKEPT = "unkept/", CommitId => (), Derived;
+    /// On a van that has yet to get a whole mainline: it will await the depots' commits of this height or more.
+    COPIES_FROM = "copies-from", () => u32, Standing;
     /// The commits here that have not yet been seen in mainline.
     UNFILED = "unfiled/", CommitId => (), Derived;
+    /// On a depot: set while the last search of the whole disk has found damage.
+    KNOWN_DAMAGE = "known-damage", () => (), Derived;
 
     [replica::room]
     /// The free bytes that the disk should reach once the copies that were last dropped have been collected.

@@ -23,8 +23,8 @@ schema! {
     [replica::wait]
     /// The waits that have begun and ended.
     TICKETS = "waits", () => Tickets, Derived;
-    /// What the last receipt for a wait covered.
-    RECEIPTED = "receipted-commits", () => Receipted, Derived;
+    /// What the last receipt for a wait covered. Larch 0.4.0 may have left `receipted-commits`, which nothing reads.
+    RECEIPTED = "last-receipt", () => Receipted, Derived;
 
     [above]
     /// How each member stood when it was last linked.

@@ -15,6 +15,8 @@ schema! {
     BACKUP_MARK = "backup/mark", () => Hash, Derived;
     /// The marks that this replica's backups have.
     MARKS_OF_BACKUPS = "backup/made/", Hash => (), Derived;
+    /// On a depot and in its backup: the height that its next commit would have had at its last backup.
+    BACKED_UP_HEIGHT = "backup/height", () => u32, Derived;
     /// In a backup: which of its files the next update reads again.
     REREADING = "backup/rereading", () => crate::replica::backup::rereading::Rereading, Derived;
 

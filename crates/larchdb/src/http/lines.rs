@@ -103,6 +103,16 @@ impl Lines {
         self.flush()
     }
 
+    /// For a handler that waits before it answers.
+    pub fn give_up_turn(&mut self) {
+        self.turn = None;
+    }
+
+    /// Whether the client has gone before any of the answer was sent.
+    pub fn is_unwanted(&self) -> bool {
+        self.unsent_head.as_ref().is_none_or(|(head, _)| head.is_closed())
+    }
+
     pub async fn abandoned(&self) {
         self.pieces.closed().await;
     }
@@ -136,8 +146,8 @@ impl Lines {
         let text = Bytes::from(std::mem::take(&mut self.buffer));
         if let Some((since, counted)) = &mut self.measuring {
             (*counted, self.turn) = (*counted + text.len(), None);
-            let is_wanted = self.unsent_head.as_ref().is_some_and(|(head, _)| !head.is_closed());
-            return if is_wanted && since.elapsed() < MEASURE_WITHIN { Ok(()) } else { Err(too_long()) };
+            let is_in_time = since.elapsed() < MEASURE_WITHIN;
+            return if is_in_time && !self.is_unwanted() { Ok(()) } else { Err(too_long()) };
         }
         let room = self.seat.room.reserve(text.len())?;
         self.turn = None;

@@ -379,7 +379,7 @@ pub const ROUTES: &[Route] = &[
     route("GET", "/v1/status", Whole(read::status), &[])
         .is("status", "Status", "Say how the replica stands"),
     route("POST", "/v1/wait", Stream(links::wait), &[WAIT])
-        .is("wait", "WaitLine", "On a van: report progress until its work is delivered, or its mainline is current"),
+        .is("wait", "WaitLine", "On a van: answer once its work is delivered, or its mainline is current"),
     route("POST", "/v1/pause", Whole(links::pause), &[])
         .is("pause", "LinkSettings", "Close the links to peers, and open none until resumed"),
     route("POST", "/v1/resume", Whole(links::resume), &[])

@@ -182,3 +182,30 @@ fn a_purged_file_that_is_put_back_from_a_moved_folder_is_removed() {
         assert!(!file.exists() && has(&depot, &new));
     }
 }
+
+#[test]
+fn a_van_forgets_no_file_while_its_volume_is_away() {
+    let fleet = Fleet::with_keys(1);
+    let (van, restored) = (fleet.van("van"), fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap());
+    let photo = attach(&van, "photo", 1);
+    fleet.sync(&van);
+    let (served, away) = (serve(&restored, &[]), unmount(&van));
+    assert!(is_away(van.sync(&served.address)));
+    away.mount();
+    van.sync(&served.address).unwrap();
+    assert!(has(&restored, &photo) && status(&van).damaged == 0);
+}
+
+#[test]
+fn a_linked_depot_fills_a_new_volume() {
+    let fleet = Fleet::with_keys(1);
+    let second = fleet.join("depot-2", Role::Depot);
+    let _serving = serve(&second, &[&fleet.served.address]);
+    let photo = attach(&fleet.depot, "photo", 1);
+    eventually("both kept it", || [&fleet.depot, &second].iter().all(|it| status(it).kept.count == 1));
+    unmount(&second);
+    fs::create_dir(second.dir().join("attachments/larch-volume")).unwrap();
+    // The server does this when it sees a volume come back.
+    second.attachments().tidy().unwrap();
+    eventually("the file came back", || has(&second, &photo));
+}

@@ -1,6 +1,7 @@
 //! Backups, restores and who keeps a copy of what.
 
 mod a_depot_that_went_back_notices;
+mod a_disk_goes_only_when_it_may;
 mod a_retiring_depot_hands_everything_over;
 mod a_van_stops_carrying_what_has_merged;
 mod backups_are_whole_while_serving;

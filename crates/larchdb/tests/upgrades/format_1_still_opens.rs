@@ -191,3 +191,13 @@ fn write_the_fixtures() {
         fs::remove_file(stored.join("reserve")).unwrap();
     }
 }
+
+#[test]
+fn neither_a_read_nor_a_refused_update_shuts_the_earlier_release_out() {
+    let Thawed { depot, dir, .. } = thaw();
+    let backup = dir.path().join("backup");
+    copy_dir(&fixture("depot-1"), &backup);
+    assert_eq!(depot.update_backup(&backup).map(drop).unwrap_err().kind(), ErrorKind::Invalid);
+    assert_eq!(main_of(&Replica::open_to_read(&backup).unwrap()).root(), main_of(&depot).root());
+    assert_eq!(fs::read(backup.join("head")).unwrap(), fs::read(fixture("depot-1/head")).unwrap());
+}

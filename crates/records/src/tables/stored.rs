@@ -31,7 +31,7 @@ macro_rules! plain_record {
     )+};
 }
 
-plain_record!((), u64, Hash, CommitId, MainlineId, Hold, PathBuf, Scrub, Purge, Vec<Id>);
+plain_record!((), u32, u64, Hash, CommitId, MainlineId, Hold, PathBuf, Scrub, Purge, Vec<Id>);
 plain_record!(Certificate, Fact, BTreeSet<FactId>, Identity, PublicKey);
 
 pub(super) fn to_record(value: &impl Stored) -> Record {

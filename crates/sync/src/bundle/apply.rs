@@ -10,14 +10,14 @@ use larch_history::{CommitId, HeldCommit, Mainline, MainlineId};
 use larch_store::{Batch, Session};
 use larch_trust::{Certificate, Fact, Refusal, Role, Roster};
 
-use super::attachments::{finish_reading, left_after_reply};
+use super::attachments::{finish_reading, left_after_reply, note_files_lost_by, take_accepted_files};
 use super::bulk_base::BulkBase;
 use super::commits::Carried;
-use super::devices;
 use super::header::{Bundle, Header, Leg};
 use super::offers::Taken;
 use super::safekeeping::Safekept;
 use super::stream::Reader;
+use super::{devices, earlier_depots};
 use crate::exchange::sightings::note_bundle;
 use crate::exchange::{Exchange, sections};
 use crate::{Error, Replica, Result, tables};
@@ -66,7 +66,7 @@ impl Replica {
         if is_for_a_device != self.scope().is_partial()? {
             return Err(devices::misdelivered(is_for_a_device));
         }
-        let maker = reader.maker.clone();
+        let (maker, format) = (reader.maker.clone(), reader.format);
         self.recall_revocations()?;
         let roster = match self.admit_maker(&header, &maker) {
             Err(Error::Refused(
@@ -173,11 +173,21 @@ impl Replica {
                 .inspect_err(|error| tracing::warn!(%error, "cannot collect after a bundle"));
         }
         let is_answer = header.outlook.answers.as_ref().is_some_and(|(asker, _)| asker == self.name());
-        let ends_a_handover = is_answer && self.is_depot() && maker.role() == Role::Depot;
-        let unconfirmed = ends_a_handover.then(|| left_after_reply(self, &header, &maker, &named));
+        let are_depots = self.is_depot() && maker.role() == Role::Depot;
+        let bundle = Bundle::describe(&header, &maker);
+        if are_depots && left_out == 0 {
+            bundle.note_applied(self)?;
+        }
+        if are_depots && header.outlook.names_all_files {
+            note_files_lost_by(self, &header.outlook, &maker)?;
+        }
+        if are_depots && bundle.is_of_an_earlier_release() {
+            earlier_depots::require_whole(self, (&header, format), maker.name(), &named)?;
+        }
+        let unconfirmed = (is_answer && are_depots).then(|| left_after_reply(self, &header, &maker, &named));
         Ok(Applied {
             unconfirmed: unconfirmed.transpose()?.unwrap_or_default(),
-            bundle: Bundle::describe(&header, &maker),
+            bundle,
             commits_taken,
             commits_refused,
             commits_stuck,
@@ -248,7 +258,21 @@ impl Replica {
             (self.roster(&session)?, self.read_commits(header, reader, &session)?.commits);
         commits.retain(|it| roster.check_author(&it.commit.certificate, &it.id.hash.0, None).is_err());
         let (taken, _) = self.keep_commits(commits)?;
-        if taken > 0 { self.integrate_from(Role::Van) } else { Ok(()) }
+        if taken > 0 {
+            self.integrate_from(Role::Van)?;
+        }
+        if header.outlook.attachments.is_none() {
+            return Ok(());
+        }
+        if !reader.is_from_or_for_a_device() {
+            header.legs.iter().try_for_each(|_| reader.blocks().try_for_each(|block| block.map(drop)))?;
+            // A depot has no use for either.
+            match header.outlook.offered.is_empty() {
+                true => drop(Safekept::read(self, reader, &session, header, None)?),
+                false => drop(Taken::read(self, reader, &session, header, &roster)?),
+            }
+        }
+        take_accepted_files(self, &header.outlook, reader)
     }
 
     /// Takes what a greeting would have brought: facts, the fleet's policy, and renewals both ways.

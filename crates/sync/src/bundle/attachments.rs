@@ -22,7 +22,7 @@ use super::header::{Bundle, Header};
 use super::outlook::Outlook;
 use super::stream::{Reader, Writer};
 use super::write::Scope;
-use crate::tables::{ATTACHMENTS_BY_BUNDLE, ATTACHMENTS_TO_HAND_OVER, INBOX, PURGES};
+use crate::tables::{ATTACHMENTS_BY_BUNDLE, ATTACHMENTS_TO_HAND_OVER, COMMITS, INBOX, PURGES};
 use crate::{Attachments, Error, Replica, Result, Unconfirmed};
 
 crate::tables::own_tables!();
@@ -118,10 +118,7 @@ impl Luggage {
         let lacked = BTreeSet::from_iter(ATTACHMENTS_TO_HAND_OVER.get(session, &())?.unwrap_or_default());
         for place in Place::ALL.into_iter().filter(|&it| it == Place::Owed || !(is_keeper && is_reply)) {
             attachments.each_page(&[place], |page| {
-                for (id, holding) in page
-                    .iter()
-                    .filter(|it| (is_keeper || it.1.source != Source::Fetched) && !unnamed.contains(&it.0))
-                {
+                for (id, holding) in page.iter().filter(|it| !unnamed.contains(&it.0)) {
                     let is_due = holding.source != Source::Fetched
                         && (holding.depots.is_empty() || lacked.contains(id));
                     if is_due
@@ -139,6 +136,10 @@ impl Luggage {
         }
         self.is_reply = is_reply && !self.asked.is_empty();
         Ok(())
+    }
+
+    pub fn asks_about_all(&self) -> bool {
+        self.asked.len() < MOST_ASKED
     }
 
     fn write_files(&self, attachments: Attachments, writer: &mut Writer<impl Write>) -> Result<()> {
@@ -165,6 +166,7 @@ impl Luggage {
         attachments: Attachments,
         maker: &Certificate,
         reader: &mut Reader<impl Read>,
+        is_welcome: impl Fn(&Label) -> Result<bool>,
     ) -> Result<()> {
         let (is_keeper, is_from_depot) = (attachments.0.duties().keeps_history, maker.role() == Role::Depot);
         for id in &self.files {
@@ -176,7 +178,7 @@ impl Luggage {
                     .inspect_err(|error| tracing::warn!(%error, "cannot read attachment {id}"));
             }
             if (is_keeper || !is_from_depot)
-                && let Err(error) = take(attachments, maker, &mut blocks)
+                && let Err(error) = take(attachments, maker, &mut blocks, &is_welcome)
             {
                 tracing::warn!(%error, "attachment {id} stays with {}", maker.name());
             }
@@ -194,7 +196,7 @@ impl Luggage {
             attachments
                 .0
                 .despite_full_disk(|| attachments.note_keepers(&keepers, is_keeper.then(|| maker.key())))?;
-            attachments.trim_cache()?;
+            attachments.trim_delivered()?;
             if !is_keeper {
                 let kept =
                     keepers.iter().filter(|it| !it.1.is_empty() && self.doubted_purges.contains(&it.0));
@@ -243,10 +245,15 @@ pub fn left_after_reply(
     // A reply carries every barred commit that its maker holds. Others that it lacks count as stuck.
     let barred = Gate::open(depot, &session)?.barred()?;
     left.commits = barred.iter().filter(|it| it.is_here && !carried.contains(&it.id)).count() as u64;
+    let own = current(&session)?.mainline.ledger;
+    // It may have lost some of the history that both mainlines have.
+    for &id in outlook.sought.keys() {
+        left.commits += u64::from(own.has_merged(&session, id)? && COMMITS.has(&session, &id)?);
+    }
+    left.is_depot_damaged = outlook.is_damaged;
     // What has come since the round began was not in its first bundle.
     let asked = mainline_or_nothing(&session, outlook.answers.as_ref().map(|it| it.1))?.ledger;
     let common = InCommon::among(&session, &[], &outlook.ledgers)?.ledger;
-    let own = current(&session)?.mainline.ledger;
     let merged =
         own.gained_since(&session, std::cmp::max_by_key(common, asked, |it| it.len())).map_ok(|it| it.0);
     for id in merged.chain(INBOX.keys(&session)?.into_iter().map(Ok)) {
@@ -273,8 +280,29 @@ pub fn finish_writing(maker: &Replica, outlook: &Outlook, mut writer: Writer<imp
 /// Takes in those, and checks that the bundle ends there.
 pub fn finish_reading(replica: &Replica, outlook: &Outlook, mut reader: Reader<impl Read>) -> Result<()> {
     let maker = reader.maker.clone();
-    outlook.attachments.iter().try_for_each(|it| it.unpack(replica.attachments(), &maker, &mut reader))?;
+    outlook
+        .attachments
+        .iter()
+        .try_for_each(|it| it.unpack(replica.attachments(), &maker, &mut reader, |_| Ok(true)))?;
     reader.finish()
+}
+
+/// From a revoked maker's bundle, takes just the files of commits that have merged, as once an operator has accepted them.
+pub fn take_accepted_files(depot: &Replica, outlook: &Outlook, reader: &mut Reader<impl Read>) -> Result<()> {
+    let (maker, attachments) = (reader.maker.clone(), depot.attachments());
+    let is_accepted = |label: &Label| attachments.is_named_by_its_author(label);
+    outlook.attachments.iter().try_for_each(|it| it.unpack(attachments, &maker, reader, is_accepted))
+}
+
+/// On a depot, given another's bundle that names all its files: the rest are owed again, since it may have been restored.
+pub fn note_files_lost_by(depot: &Replica, outlook: &Outlook, maker: &Certificate) -> Result<()> {
+    let (attachments, named) = (depot.attachments(), outlook.attachments.iter().flat_map(|it| &it.asked));
+    let (named, keys) = (BTreeSet::from_iter(named), attachments.namesakes(maker.key())?);
+    attachments.each_page(&[Place::Kept], |page| {
+        let lost = page.iter().filter(|(id, it)| !it.depots.is_disjoint(&keys) && !named.contains(id));
+        let word = Vec::from_iter(lost.map(|(id, _)| (*id, BTreeSet::new())));
+        if word.is_empty() { Ok(()) } else { attachments.note_keepers(&word, Some(maker.key())) }
+    })
 }
 
 /// A failure to read the bundle itself is left in `blocks`.
@@ -282,10 +310,15 @@ fn take(
     attachments: Attachments,
     maker: &Certificate,
     blocks: &mut std::iter::Peekable<impl Iterator<Item = Result<bytes::Bytes>>>,
+    is_welcome: impl Fn(&Label) -> Result<bool>,
 ) -> Result<()> {
     let mut blocks = std::iter::from_fn(|| blocks.next_if(Result::is_ok)?.ok());
     let Some(label) = blocks.next() else { return Ok(()) };
-    let Offered::Wanted(mut arriving) = attachments.consider(decode::<Label>(&label)?, maker)? else {
+    let label = decode::<Label>(&label)?;
+    if !is_welcome(&label)? {
+        return Ok(());
+    }
+    let Offered::Wanted(mut arriving) = attachments.consider(label, maker)? else {
         return Ok(());
     };
     for (piece, block) in (0..).zip(blocks) {

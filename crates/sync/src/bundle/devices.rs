@@ -92,7 +92,8 @@ pub fn write_request(
         bundled.iter().filter_map(|id| COMMITS.get(session, id).transpose()).try_collect()?;
     let tells_sight = ask.leaving.is_some() || !ask.resent.is_empty();
     let attachments = Luggage::pack(device.attachments(), session, &Scope::Commits, attachment_bytes)?;
-    let outlook = Outlook { ask: Some(Box::new(ask)), attachments, ..Outlook::default() };
+    let outlook =
+        Outlook { ask: Some(Box::new(ask)), attachments, reads_replies: true, ..Outlook::default() };
     let (bundle, mut writer) =
         begin(device, session, header_of(device, session, None, &commits, outlook)?, out)?;
     let mut left = &commits[..];
@@ -240,6 +241,7 @@ pub fn write_slice(server: &Replica, request: &Bundle, ask: &Ask, out: impl Writ
         holds: HeardHolds::for_van(device.name(), holds.iter().filter(|hold| hold.author == device.name())),
         attachments: Luggage::pack(server.attachments(), session, &Scope::Reply(request.clone().into()), 0)?,
         sliced: version.map(|_| mainline.id()),
+        reads_replies: true,
         ..Outlook::default()
     };
     let renewed = server.roster(session)?.member(&device.key()).map(|it| it.certificate.clone());

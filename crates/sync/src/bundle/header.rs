@@ -145,6 +145,11 @@ impl Bundle {
         Ok(Bundle::describe(&header, &reader.maker))
     }
 
+    /// Whether Larch 0.4.0 or earlier made it. Nothing can then tell its maker what else to send.
+    pub fn is_of_an_earlier_release(&self) -> bool {
+        !self.outlook.reads_replies
+    }
+
     pub(super) fn describe(header: &Header, maker: &Certificate) -> Bundle {
         Bundle {
             fleet: maker.fleet(),

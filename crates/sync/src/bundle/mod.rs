@@ -4,12 +4,14 @@
 //! [`Replica::write_bundle`](crate::Replica::write_bundle) makes one, and
 //! [`Replica::apply_bundle`](crate::Replica::apply_bundle) checks it as sync checks a peer. Both stream.
 
+pub(crate) mod applied;
 mod apply;
 pub(crate) mod attachments;
 pub(crate) mod bulk_base;
 mod commits;
 mod contents;
 mod devices;
+mod earlier_depots;
 mod facts;
 mod header;
 pub(crate) mod ledgers;

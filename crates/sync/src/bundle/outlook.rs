@@ -41,7 +41,7 @@ tagged! {
         40 => copies_refer_to: Option<Around>,
         /// From a depot: the bundle has all that its mainline has merged beyond each of these ledgers.
         41 => carries_since: Vec<Hash>,
-        /// In a reply: the same, of the bundle that it answers.
+        /// In a reply: the same, of the bundle that it answers, if its maker has applied that.
         42 => was_carried_since: Vec<Hash>,
         /// From a replica that begins a round: [ways to its mainline](super::offers).
         43 => offered: Vec<Leg>,
@@ -57,6 +57,12 @@ tagged! {
         122 => fresh_starts: FreshStarts,
         /// From a depot, unless it answers a van.
         180 => heir_lapses: BTreeSet<HeirLapse>,
+        /// From a depot: whether it has damage that it has yet to mend.
+        123 => is_damaged: bool,
+        /// Not from 0.4.0 or earlier.
+        124 => reads_replies: bool,
+        /// From a depot that begins a round: its luggage names every file that it has.
+        125 => names_all_files: bool,
         /// From a device: the slice that it wants.
         160 => ask: Option<Box<Ask>>,
         /// In a reply to a device: the mainline that it gives a slice of, if any.
@@ -78,6 +84,9 @@ impl Outlook {
     ) -> Result<Outlook> {
         let mut lacking =
             if maker.duties().merges { awaited(maker, session)? } else { maker.sought(session)? };
+        let inventory = maker.inventory()?;
+        let lost = inventory.lost_history()?;
+        lacking.extend(lost.commits.iter().map(|id| (*id, 0)));
         for id in lacking.keys().copied().collect_vec() {
             if tables::COMMITS.has(session, &id)? {
                 lacking.remove(&id);
@@ -99,7 +108,10 @@ impl Outlook {
             unkept: maker.holdings().wanted(session)?,
             copies_refer_to: contents.safekept.named_ends(),
             carries_since: contents.carries_since.clone(),
-            was_carried_since: request.map(|it| it.outlook.carries_since.clone()).unwrap_or_default(),
+            was_carried_since: match request {
+                Some(request) if request.was_applied(session)? => request.outlook.carries_since.clone(),
+                _ => Vec::new(),
+            },
             offered: contents.offered.clone(),
             merging_edition: None,
             review_edition: None,
@@ -109,6 +121,9 @@ impl Outlook {
             },
             fresh_starts: if answers_a_van { FreshStarts::default() } else { FreshStarts::read(session)? },
             heir_lapses: if answers_a_van { BTreeSet::new() } else { HeirLapse::all(session)? },
+            is_damaged: inventory.has_known_damage()? || !lost.ledgers.is_empty(),
+            reads_replies: true,
+            names_all_files: false,
             ask: None,
             sliced: None,
             attachments: None,

@@ -98,8 +98,12 @@ impl Replica {
         let attachments = Luggage::pack(self.attachments(), &session, scope, attachment_bytes)?;
         let is_for_depot = recipient
             .map_or(self.is_depot() && matches!(scope, Scope::Commits), |it| it.role() == Role::Depot);
-        let outlook =
-            Outlook { attachments, ..Outlook::of(self, &session, request, &contents, is_for_depot)? };
+        let names_all_files = matches!(scope, Scope::Commits)
+            && self.is_depot()
+            && self.attachments().depots(&session)?.len() > 1
+            && attachments.as_ref().is_none_or(Luggage::asks_about_all);
+        let outlook = Outlook::of(self, &session, request, &contents, is_for_depot)?;
+        let outlook = Outlook { attachments, names_all_files, ..outlook };
         let Contents { commits, ledger_base, bulk_base, legs, offered, safekept, .. } = contents;
 
         let mine = current(&session)?.mainline;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use larch_core::replica::commits::{CommitState, Commits};
 use larch_core::replica::steps::stored::StoredSteps;
-use larch_core::replica::{Holder, OwnWork, current};
+use larch_core::replica::{Holder, OwnWork, Receipted, current};
 use larch_history::{Arrears, CommitId, Mainline, MainlineId};
 use larch_records::encoding::encode;
 use larch_store::Session;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Exchange;
 use super::step::{check_depots_word, steps_from};
-use crate::{Result, tables};
+use crate::{Replica, Result, tables};
 
 const MOST_ARREARS_NAMED: usize = 4096;
 const SIGNED_AS: &str = "larch receipt";
@@ -29,6 +29,8 @@ pub struct Question {
     /// A mainline that the van's own has passed through. `commits` lists the rest.
     pub mainline: Option<MainlineId>,
     pub commits: BTreeSet<CommitId>,
+    /// Further commits that the asker holds, such as other crews'. The depot does not wait for these, and only says which it lacks.
+    pub carried: BTreeSet<CommitId>,
     /// Whether the depot should first merge and publish all that it can.
     pub wants_newest: bool,
 }
@@ -55,7 +57,7 @@ pub enum Finding {
     Lacks,
     /// The depot never had the van's mainline, so it needs the commits listed.
     UnknownMainline,
-    /// As `HasAll`, from a depot that has history to come. It holds the listed commits, but perhaps not those of the
+    /// As `HasAll`, from a depot that has history to come, or has lost some. It holds the listed commits, but perhaps not those of the
     /// mainline that the question names.
     HasAllListed {
         mainline: MainlineId,
@@ -63,26 +65,74 @@ pub enum Finding {
     },
 }
 
+impl Finding {
+    /// The depot's mainline and how many commits that has, if it holds all that was asked for.
+    pub fn mainline(self) -> Option<(MainlineId, u64)> {
+        match self {
+            Finding::HasAll { mainline, commits } | Finding::HasAllListed { mainline, commits } => {
+                Some((mainline, commits))
+            }
+            Finding::Lacks | Finding::UnknownMainline => None,
+        }
+    }
+}
+
+/// What a depot does not answer for.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct NotHeld {
+    pub commits: BTreeSet<CommitId>,
+    /// Whether it has damage that it could not mend, which may have taken anything.
+    pub is_damaged: bool,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Receipt {
     finding: Finding,
+    /// Of the carried commits.
+    not_held: NotHeld,
     signer: PublicKey,
     signature: Signature,
 }
 
 impl Receipt {
-    /// What a depot in good standing said to `question`, and that depot.
-    pub fn check(&self, question: &Question, roster: &Roster) -> Result<(Finding, Holder), Refusal> {
-        let signed = encode(&(question, self.finding));
+    /// What a depot in good standing said to `question`.
+    pub fn check(&self, question: &Question, roster: &Roster) -> Result<Answer, Refusal> {
+        let signed = encode(&(question, self.finding, &self.not_held));
         let depot = check_depots_word(roster, self.signer, SIGNED_AS, &signed, &self.signature)?;
-        Ok((self.finding, Holder { name: depot.name().into(), role: depot.role() }))
+        let commits = &question.commits | &(&question.carried - &self.not_held.commits);
+        Ok(Answer {
+            finding: self.finding,
+            depot: Holder { name: depot.name().into(), role: depot.role() },
+            covered: Receipted {
+                commits,
+                merged_commits_lacked: 0,
+                is_depot_damaged: self.not_held.is_damaged,
+            },
+        })
+    }
+}
+
+/// A receipt that has been checked.
+pub struct Answer {
+    pub finding: Finding,
+    pub depot: Holder,
+    /// What it covers, if the depot has found all that was asked for.
+    pub covered: Receipted,
+}
+
+impl Question {
+    /// From one that carries nothing for others.
+    pub fn about(asker: &Replica, mainline: Option<MainlineId>, commits: BTreeSet<CommitId>) -> Question {
+        let nonce = (asker.environment().random)().first_chunk().copied().unwrap_or_default();
+        Question { nonce, mainline, commits, carried: BTreeSet::new(), wants_newest: false }
     }
 }
 
 impl Exchange {
     /// Asks after this van's work, and the mainline that it rests on.
     pub fn question(&self, wants_newest: bool, naming: Naming) -> Result<Question> {
-        let session = self.replica.session()?;
+        let inventory = self.replica.inventory()?;
+        let session = inventory.session.clone();
         let own = current(&session)?.mainline;
         let mut commits = BTreeSet::from_iter(OwnWork::read(&self.replica, &session)?.commits.into_keys());
         let mainline = match naming {
@@ -95,8 +145,9 @@ impl Exchange {
             _ => Box::new(own.ledger.gained_since(&session, mainline.unwrap_or_default().ledger)),
         };
         listed.process_results(|listed| commits.extend(listed.map(|(id, _)| id)))?;
-        let nonce = (self.replica.environment().random)().first_chunk().copied().unwrap_or_default();
-        Ok(Question { nonce, mainline: mainline.map(|it| it.id()), commits, wants_newest })
+        let carried = &inventory.unmerged_commits()? - &commits;
+        let question = Question::about(&self.replica, mainline.map(|it| it.id()), commits);
+        Ok(Question { carried, wants_newest, ..question })
     }
 
     /// The merged commits of which this van may have the last copy.
@@ -116,35 +167,48 @@ impl Exchange {
         let (commits, mut lacking) = (Commits::read(&session)?, Vec::new());
         for &id in &question.commits {
             let state = commits.state(id)?;
-            if !state.is_admitted() || !state.is_here() && Arrears::exist(&session)? {
+            if !state.is_admitted() || !state.is_here() {
                 lacking.push(id);
             }
         }
         Ok(Some(lacking))
     }
 
-    /// Those of them that it does not even keep aside, and has not written off.
-    pub fn not_held(&self, question: &Question) -> Result<Option<Vec<CommitId>>> {
-        let session = self.replica.session()?;
-        // The asker may be about to be wiped, with the only copy of this depot's older history.
-        if Arrears::exist(&session)? {
-            return Arrears::listed(&session, None, MOST_ARREARS_NAMED).map(Some);
-        }
-        let Some(lacking) = self.lacking(question)? else { return Ok(None) };
-        let (commits, mut absent) = (Commits::read(&session)?, Vec::new());
-        for id in lacking {
-            let state = commits.state(id)?;
-            absent
-                .extend((!state.is_here() && !matches!(state, CommitState::WrittenOff { .. })).then_some(id));
-        }
-        Ok(Some(absent))
+    /// For a depot that may be about to be wiped: those of them that this one does not even keep aside, and any of its own
+    /// history that it lacks. `None` if it never had the mainline.
+    pub fn not_held(&self, question: &Question, is_damaged: bool) -> Result<Option<NotHeld>> {
+        let inventory = self.replica.inventory()?;
+        let lost = inventory.lost_history()?;
+        let mut commits = if Arrears::exist(&inventory.session)? {
+            BTreeSet::from_iter(Arrears::listed(&inventory.session, None, MOST_ARREARS_NAMED)?)
+        } else {
+            let Some(lacking) = self.lacking(question)? else { return Ok(None) };
+            absent_among(&inventory.session, &lacking)?
+        };
+        commits.extend(lost.commits);
+        Ok(Some(NotHeld { commits, is_damaged: is_damaged || !lost.ledgers.is_empty() }))
     }
 
-    pub fn sign_receipt(&self, question: &Question, finding: Finding) -> Result<Receipt> {
-        let depot = self.replica.identity(&self.replica.session()?)?;
-        let signature = depot.sign(SIGNED_AS, &encode(&(question, finding)));
-        Ok(Receipt { finding, signer: depot.certificate.key(), signature })
+    pub fn sign_receipt(&self, question: &Question, finding: Finding, is_damaged: bool) -> Result<Receipt> {
+        let session = self.replica.session()?;
+        let not_held = NotHeld { commits: absent_among(&session, &question.carried)?, is_damaged };
+        let depot = self.replica.identity(&session)?;
+        let signature = depot.sign(SIGNED_AS, &encode(&(question, finding, &not_held)));
+        Ok(Receipt { finding, not_held, signer: depot.certificate.key(), signature })
     }
+}
+
+/// Those that are not here in any state, and that mainline has not written off.
+fn absent_among<'a>(
+    session: &Session,
+    ids: impl IntoIterator<Item = &'a CommitId>,
+) -> Result<BTreeSet<CommitId>> {
+    let (commits, mut absent) = (Commits::read(session)?, BTreeSet::new());
+    for &id in ids {
+        let state = commits.state(id)?;
+        absent.extend((!state.is_here() && !matches!(state, CommitState::WrittenOff { .. })).then_some(id));
+    }
+    Ok(absent)
 }
 
 /// The shortest mainline that is kept, of those whose commits `own` has.

@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use larch_core::replica::coverage::{Wanted, store_options};
+use larch_core::replica::current;
+use larch_history::Slice;
 use larch_net::Link;
 use larch_trust::{Certificate, Invitation, Refusal, SecretKey};
 
@@ -105,20 +107,30 @@ pub(super) async fn clone_holding(
         Begun::Unfinished(cloning) => cloning,
     };
     let mut link = connect(cloning.key()).await?;
-    let (certificate, facts) = match cloning.certificate() {
-        Some(certificate) => (certificate, Vec::new()),
+    let (certificate, facts, backed_up_height) = match cloning.certificate() {
+        Some(certificate) => (certificate, Vec::new(), None),
         None => {
-            let Welcome { certificate, facts, recovery } = join(&mut link, invitation, None).await?;
+            let Welcome { certificate, facts, recovery, backed_up_height } =
+                join(&mut link, invitation, None).await?;
             cloning.admit(&certificate, &recovery, &facts)?;
-            (certificate, facts)
+            (certificate, facts, backed_up_height)
         }
     };
     let replica = cloning.replica(invitation, certificate, facts)?;
+    if let Some(height) = backed_up_height.filter(|_| !replica.is_depot() && (only.is_none() || widens)) {
+        replica.holdings().keep_copies_from(height)?;
+    }
     replica.scope().begin(only, widens)?;
     let node = Node::brief(&replica, observer)?;
     let exchanged = node.exchange(link).await;
     node.note_visit();
     exchanged?;
+    if widens {
+        // Mainline goes on while the van fills in.
+        let session = replica.session()?;
+        let first = Slice::under(&session, current(&session)?.mainline.ledger)?;
+        first.map(|it| replica.holdings().keep_copies_from(it.of.next_height)).transpose()?;
+    }
     finish_clone(&replica, invitation)?;
     replica.start_record();
     replica.keep_key_twice();

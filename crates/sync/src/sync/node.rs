@@ -78,6 +78,7 @@ pub struct Shared {
     /// Counts failures of the node's own tasks, with the last.
     pub(super) failure: Mutex<(u64, Option<Failure>)>,
     pub(super) troubles: Mutex<Troubles>,
+    pub(super) searching_for_damage: tokio::sync::Mutex<()>,
     pub(super) vitals: Vitals,
     pub(super) sightings: Mutex<Sightings>,
     pub(super) recent_work: Mutex<RecentWork>,
@@ -148,6 +149,7 @@ impl Node {
             branch_turns: BranchTurns::default(),
             failure: Mutex::default(),
             troubles: Mutex::default(),
+            searching_for_damage: Default::default(),
             vitals: Vitals::default(),
             sightings: Mutex::new(if is_brief { Sightings::default() } else { Sightings::read(replica)? }),
             recent_work: Mutex::default(),

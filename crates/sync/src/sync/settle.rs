@@ -60,30 +60,23 @@ impl Node {
                 peer.name()
             )));
         }
-        // A server may take work after the peer has answered, even if it stops before this ends.
-        let was_served = self.is_served_depot().await?;
+        let mut handed_over = None;
         let commits_stuck = match self.acting() {
             Acting::Van(van) => match self.as_device() {
                 Some(device) => device.sync_with(peer).await?,
                 None => van.follower().during(van.sync_with(peer)).await?,
             },
-            Acting::Depot(depot) if is_cloned => depot.sync_with(peer).await?,
-            Acting::Depot(depot) => depot.take_first_copy(peer).await.map(|()| 0)?,
+            Acting::Depot(depot) if !is_cloned => depot.take_first_copy(peer).await.map(|()| 0)?,
+            Acting::Depot(depot) if peer.is_depot() => handed_over.insert(depot.hand_over(peer).await?).0,
+            Acting::Depot(depot) => depot.sync_with(peer).await?,
         };
         self.store_underway().await;
-        let mut unconfirmed = crate::Unconfirmed::default();
-        if is_cloned {
-            unconfirmed = Box::pin(self.porter().sync_with(peer)).await?;
-            if let Acting::Depot(depot) = self.acting()
-                && peer.is_depot()
-            {
-                unconfirmed.commits = Box::pin(depot.count_unconfirmed(peer)).await?;
-                unconfirmed.is_served = was_served || self.is_served_depot().await?;
-            }
-        } else {
+        let unconfirmed = match handed_over {
+            Some((_, left)) => left,
+            None if is_cloned => Box::pin(self.porter().sync_with(peer)).await?,
             // Last, so that a clone has every purge that its source has when it ends.
-            Box::pin(self.porter().level_purges_if_any(peer)).await?;
-        }
+            None => Box::pin(self.porter().level_purges_if_any(peer)).await.map(|_| Default::default())?,
+        };
         let write_off_tags = self.work(|node| node.replica.write_off_tags()).await?;
         let is_held = self.view().is_work_held;
         let held = if is_held { self.work(|node| node.replica.review().holds()).await? } else { Vec::new() };
@@ -103,10 +96,6 @@ impl Node {
             unconfirmed,
             traffic: peer.caller.traffic(),
         })
-    }
-
-    async fn is_served_depot(&self) -> Result<bool> {
-        Ok(self.replica.is_depot() && self.work(|node| node.replica.attachments().is_served()).await?)
     }
 
     /// Takes what the peer offers at first, and then seals this replica's saves.

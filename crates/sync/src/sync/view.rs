@@ -66,6 +66,7 @@ pub struct View {
     pub lacks_history: bool,
     pub awaited_history: BTreeSet<CommitId>,
     pub history_to_come: Option<crate::HistoryToCome>,
+    pub has_known_damage: bool,
     pub mirrored: Option<Mirrored>,
     /// On a van, the commits that depots were last heard to lack.
     pub sought: larch_core::replica::custody::Hops,
@@ -172,6 +173,7 @@ impl View {
             lacks_history: replica.lacks_history(&session)?,
             history_to_come: crate::HistoryToCome::read(&session)?,
             awaited_history: larch_history::Arrears::awaited(&session)?.into_values().collect(),
+            has_known_damage: crate::tables::KNOWN_DAMAGE.has(&session, &())?,
             mirrored: Mirrored::read(&session, &roster)?,
             senders: Underway::senders(&session)?,
             sought: replica.sought(&session)?,

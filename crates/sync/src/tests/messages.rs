@@ -118,8 +118,9 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
     let parcel = head.claim.parcel.unwrap();
     let (ruling, exchange) = (ruling(), Exchange::open(van).unwrap());
     let question = exchange.question(true, crate::exchange::receipt::Naming::ById).unwrap();
-    let receipt =
-        |finding| encode(&Some(Exchange::open(depot).unwrap().sign_receipt(&question, finding).unwrap()));
+    let receipt = |finding| {
+        encode(&Some(Exchange::open(depot).unwrap().sign_receipt(&question, finding, false).unwrap()))
+    };
     let own_work = exchange.own_work(&van.session().unwrap(), 0).unwrap();
     let own = depot.identity(&session).unwrap();
     let rarer_facts = vec![
@@ -225,7 +226,12 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("request write", encode(&Request::Write { id, key: key(1).into(), part: 2 })),
         (
             "answer join",
-            encode(&Ok::<_, Refusal>(Welcome { certificate, facts, recovery: depot.recovery().unwrap() })),
+            encode(&Ok::<_, Refusal>(Welcome {
+                certificate,
+                facts,
+                recovery: depot.recovery().unwrap(),
+                backed_up_height: None,
+            })),
         ),
         ("answer commit in blocks", package(Cargo::Blocks { base: Some(Base::MadeOn), blocks })),
         ("answer commit in a parcel", package(Cargo::Parcel { base: Some(Base::Nothing), parcel })),

@@ -6,7 +6,7 @@ use std::io::{self};
 use itertools::Itertools;
 use larch_attachments::{Id, Reference};
 
-use super::{AttachmentCount, Attachments, Holding, Place, Summary, Volume};
+use super::{AttachmentCount, Attachments, Holding, Place, Source, Summary, Volume};
 use crate::tables::CACHED_ATTACHMENTS;
 use crate::{Error, Result};
 
@@ -20,32 +20,75 @@ impl Attachments<'_> {
         Ok(Summary::read(&self.0.session()?)?.cache_limit.unwrap_or(default))
     }
 
-    /// Changes that. Attachments that too few depots have are not in the cache, and stay whatever the limit is.
+    /// Changes that. Attachments that fewer than two depots have stay whatever the limit is.
     pub fn set_cache_limit(self, bytes: u64) -> Result<()> {
         self.edit(|register| Ok(register.summary.cache_limit.replace(bytes)))?;
-        self.drop_cached(|_, left| left.room_in_cache() <= bytes, 0)
+        self.keep_to_limit(false)
     }
 
     /// The newest stays, so that one which is larger than the cache can be read.
     #[doc(hidden)]
     pub fn trim_cache(self) -> Result<()> {
-        let limit = self.cache_limit()?;
-        self.drop_cached(|_, left| left.room_in_cache() <= limit, 1)
+        self.keep_to_limit(true)
     }
 
-    /// Drops those that were used longest ago, but for the `newest`, until the bytes freed and what is left are `enough`.
-    fn drop_cached(self, enough: impl Fn(u64, AttachmentCount) -> bool, newest: u64) -> Result<()> {
-        let is_done = |freed, left: AttachmentCount| left.count <= newest || enough(freed, left);
+    /// The same, once depots have taken some files. It reads no record while those may all stay.
+    #[doc(hidden)]
+    pub fn trim_delivered(self) -> Result<()> {
+        let cached = Summary::read(&self.0.session()?)?.total(Place::Cached);
+        if cached.room_in_cache() <= self.room_for_second_copies()? { Ok(()) } else { self.trim_cache() }
+    }
+
+    fn keep_to_limit(self, spares_newest: bool) -> Result<()> {
+        let (session, limit) = (self.0.session()?, self.cache_limit()?);
+        if Summary::read(&session)?.total(Place::Cached).room_in_cache() <= limit {
+            return Ok(());
+        }
+        let room = self.room_for_second_copies()?;
+        let (mut second_copies, mut newest) = (AttachmentCount::default(), (0, AttachmentCount::default()));
+        for record in CACHED_ATTACHMENTS.all(&session).filter(|_| room > 0) {
+            let (_, Holding { source, bytes, used, .. }) = record?;
+            if source != Source::Fetched {
+                second_copies.add(bytes);
+            } else if spares_newest && used > newest.0 {
+                newest = (used, AttachmentCount { count: 1, bytes });
+            }
+        }
+        let limit =
+            limit.max(newest.1.room_in_cache()).saturating_add(second_copies.room_in_cache().min(room));
+        self.drop_cached(|_, left| left.room_in_cache() <= limit, spares_newest)
+    }
+
+    /// The only depot may be restored from before a file came. So beyond the limit, a van keeps what it has delivered
+    /// there while as much of its disk is free.
+    fn room_for_second_copies(self) -> Result<u64> {
+        if self.delivers_to_one_depot()? {
+            self.0.room().for_attachments(self.folder().root())
+        } else {
+            Ok(0)
+        }
+    }
+
+    fn delivers_to_one_depot(self) -> Result<bool> {
+        Ok(!self.0.duties().keeps_history && self.depots(&self.0.session()?)?.len() == 1)
+    }
+
+    /// Drops those that were used longest ago until the bytes freed and what is left say that it `is_done`. Second copies go last.
+    fn drop_cached(self, is_done: impl Fn(u64, AttachmentCount) -> bool, spares_newest: bool) -> Result<()> {
         // Files on a volume that is away would lose their records, and free nothing.
         if is_done(0, Summary::read(&self.0.session()?)?.total(Place::Cached))
             || self.volume()? == Volume::Away
         {
             return Ok(());
         }
+        let has_second_copies = self.delivers_to_one_depot()?;
         self.edit(|register| {
-            let all: Vec<_> = CACHED_ATTACHMENTS.all(&register.session).try_collect()?;
+            let mut all: Vec<_> = CACHED_ATTACHMENTS.all(&register.session).try_collect()?;
+            all.sort_by_key(|(_, it)| it.used);
+            all.truncate(all.len().saturating_sub(spares_newest.into()));
+            all.sort_by_key(|(_, it)| has_second_copies && it.source != Source::Fetched);
             let mut freed = 0;
-            for (id, holding) in all.into_iter().sorted_by_key(|(_, it)| it.used) {
+            for (id, holding) in all {
                 if is_done(freed, register.summary.total(Place::Cached)) {
                     break;
                 }
@@ -65,7 +108,7 @@ impl Attachments<'_> {
     pub(in crate::replica) fn give_way(self, bytes: u64) -> Result<()> {
         let is_any = Summary::read(&self.0.session()?)?.total(Place::Cached).count > 0;
         match is_any && self.0.room().is_shared_with(self.folder().root()) {
-            true => self.drop_cached(|freed, _| freed >= bytes, 0),
+            true => self.drop_cached(|freed, _| freed >= bytes, false),
             false => Ok(()),
         }
     }
@@ -82,7 +125,7 @@ impl Attachments<'_> {
             }
             let cached = Summary::read(&self.0.session()?)?.total(Place::Cached).bytes;
             let short = bytes.saturating_sub(room()?);
-            self.drop_cached(|freed, _| freed >= short || short > cached, 0)?;
+            self.drop_cached(|freed, _| freed >= short || short > cached, false)?;
             free = room()?;
         }
         if free < bytes {

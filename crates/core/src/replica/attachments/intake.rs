@@ -191,6 +191,6 @@ impl Arriving {
         let (staged, attachments) = (incoming.finish()?, replica.attachments());
         attachments.edit(|register| register.add(staged, source, also_at))?;
         share.into_iter().for_each(Share::keep);
-        attachments.trim_cache()
+        if source == Source::Fetched { attachments.trim_cache() } else { attachments.trim_delivered() }
     }
 }

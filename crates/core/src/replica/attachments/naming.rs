@@ -67,7 +67,7 @@ impl Attachments<'_> {
         Ok(unnamed)
     }
 
-    /// Moves old unnamed ones to the cache, unless some work that has yet to be shared could name them.
+    /// Moves old unnamed ones to the cache, unless some work that may yet be shared could name them.
     pub(super) fn give_up_unnamed(self) -> Result<()> {
         let (session, now, unnamed) = (self.0.session()?, self.0.now(), self.unnamed()?);
         let home = self.0.default_branch();
@@ -75,8 +75,8 @@ impl Attachments<'_> {
             || self.0.snapshot(home)?.origin().has_saves
             || !OpenSaves::of(&session, &home.into())?.is_empty()
             || self.0.has_readable_edits_aside(&session)?
-            || crate::replica::migration::replaced_saves::has_tags(&session)?
             || !local_work(&session, home)?.is_empty()
+            || !self.0.holdings().deleted()?.is_empty()
         {
             return Ok(());
         }
@@ -85,7 +85,6 @@ impl Attachments<'_> {
                 let record = UNCOMMITTED_ATTACHMENTS.get(&register.session, &id)?;
                 if record.is_some_and(|it| now.saturating_sub(it.attached) > days(UNNAMED_DAYS)) {
                     register.update(id, |it| it.source = Source::Fetched)?;
-                    UNCOMMITTED_ATTACHMENTS.remove(&mut register.batch, &id);
                 }
             }
             Ok(())

@@ -56,7 +56,8 @@ impl Snapshot {
 
 impl Attachments<'_> {
     /// Whether a merged commit names it, under any key, and was signed with the very key that attached it.
-    pub(super) fn is_named_by_its_author(self, label: &Label) -> Result<bool> {
+    #[doc(hidden)]
+    pub fn is_named_by_its_author(self, label: &Label) -> Result<bool> {
         let (session, author) = (self.0.session()?, label.author());
         let newest =
             current(&session)?.mainline.ledger.commits(&session, &[]).rev().take(MOST_COMMITS_SEARCHED);

@@ -19,7 +19,7 @@ use crate::{Replica, Result};
 /// Counts that grow when a serving node has something new to do. All are 0 on a replica that has met no attachment.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Signals {
-    /// Of those that are owed or kept.
+    /// Of those that are owed or kept. It is 1 or more once there is any file, which may turn out to be the last copy.
     pub owed: u64,
     pub purges: u64,
     /// Of readers' wants, and of damage.
@@ -46,7 +46,9 @@ pub struct Summary {
 
 impl Summary {
     pub fn read(session: &Session) -> Result<Summary> {
-        Ok(ATTACHMENT_SUMMARY.get(session, &())?.unwrap_or_default())
+        let mut summary = ATTACHMENT_SUMMARY.get(session, &())?.unwrap_or_default();
+        summary.signals.owed = summary.signals.owed.max(summary.uses.min(1));
+        Ok(summary)
     }
 
     pub fn has_had_files(&self) -> bool {
@@ -155,10 +157,16 @@ impl Attachments<'_> {
         let namesakes = partner.map(|it| self.namesakes(it)).transpose()?.unwrap_or_default();
         self.edit(|register| {
             word.iter().try_for_each(|(id, keepers)| {
+                // A file that no commit has ever named stays here.
+                let is_last_copy =
+                    keepers.is_empty() && !UNCOMMITTED_ATTACHMENTS.has(&register.session, id)?;
                 register.update(*id, |it| match partner {
                     Some(partner) => {
                         it.depots.retain(|depot| !namesakes.contains(depot));
                         it.depots.extend(keepers.get(&partner));
+                    }
+                    None if is_last_copy => {
+                        (it.source, it.depots) = (it.source.max(Source::Taken), BTreeSet::new())
                     }
                     None => it.depots.clone_from(keepers),
                 })
@@ -185,12 +193,16 @@ impl Register<'_> {
         if new == old {
             return;
         }
+        let was_held = old.as_ref().is_some_and(|(place, _)| *place != Place::Cached);
         if let Some((place, holding)) = old {
             place.table().remove(&mut self.batch, &id);
             self.summary.totals[place as usize].take(holding.bytes);
         }
         if let Some((place, holding)) = new {
             place.table().set(&mut self.batch, &id, &holding);
+            if place == Place::Cached && was_held {
+                DAMAGED_ATTACHMENTS.remove(&mut self.batch, &id);
+            }
             self.summary.totals[place as usize].add(holding.bytes);
             self.summary.signals.owed += u64::from(place != Place::Cached);
         }
@@ -203,10 +215,15 @@ impl Register<'_> {
             change(&mut new);
             new.depots.retain(|depot| self.depots.contains(depot) && *depot != self.replica.key());
             // A backup lists the cache without its files, and nobody can owe one of those.
-            let is_gone = place == Place::Cached && self.place_of(&new) != place && !self.folder.has(id)?;
+            let is_gone = place == Place::Cached && self.place_of(&new) != place && self.is_gone(id)?;
             self.set(id, Some((place, old)), (!is_gone).then_some(new));
         }
         Ok(())
+    }
+
+    /// A file that is missing may be sound on a volume that is away.
+    fn is_gone(&self, id: Id) -> Result<bool> {
+        Ok(!self.folder.has(id)? && self.replica.attachments().volume()? != Volume::Away)
     }
 
     /// Puts a whole file in place, and records it. `also_at` is the depot that handed it over.
@@ -235,7 +252,6 @@ impl Register<'_> {
         // Any of these may be the one that keeps it, so its leaving must be noticed.
         if source == Source::Fetched && self.replica.duties().keeps_history {
             self.summary.placed_among.extend(&self.depots);
-            self.summary.signals.owed = self.summary.signals.owed.max(1);
         }
         new.depots.extend(also_at);
         self.set(id, old, Some(new));
@@ -282,8 +298,8 @@ impl Register<'_> {
                 DAMAGED_ATTACHMENTS.set(&mut self.batch, &id, &());
                 self.summary.signals.wanted += 1;
             }
-            _ if self.replica.attachments().volume()? == Volume::Away => {}
-            cached => self.set(id, cached, None),
+            cached if self.is_gone(id)? => self.set(id, cached, None),
+            _ => {}
         }
         Ok(())
     }

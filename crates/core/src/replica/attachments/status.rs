@@ -73,6 +73,18 @@ impl Attachments<'_> {
         Ok(status)
     }
 
+    /// On a depot: whether it could give any file that no other depot is known to have.
+    #[doc(hidden)]
+    pub fn owes_sound_files(self) -> Result<bool> {
+        let session = self.0.session()?;
+        for record in OWED_ATTACHMENTS.all(&session) {
+            if !DAMAGED_ATTACHMENTS.has(&session, &record?.0)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Records how a try to pass them on ended. A depot answered for all of them after so many `waits` had begun.
     #[doc(hidden)]
     pub fn note_try(self, waits: u64, obstacle: Option<String>) -> Result<()> {

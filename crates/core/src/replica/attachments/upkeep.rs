@@ -1,5 +1,7 @@
 //! Keeping the files and their records true to each other: tidying, verifying and backing up.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use larch_attachments::Error::Damaged;
 use larch_attachments::Id;
@@ -62,7 +64,8 @@ impl Attachments<'_> {
         _ = swept.inspect_err(|error| tracing::debug!(%error, "unfinished attachments stay"));
     }
 
-    /// Takes in files that have no record, as after a crash, or after a restore that left their volume as it was.
+    /// Takes in files that have no record, as after a crash, or after a restore that left their volume as it was. Lists
+    /// for mending those that have a record and no file, as on a new volume.
     #[doc(hidden)]
     pub fn tidy(self) -> Result<()> {
         self.recall_purges()?;
@@ -71,15 +74,23 @@ impl Attachments<'_> {
         self.sweep(false)?;
         self.forget_failed_wants()?;
         self.give_up_unnamed()?;
+        let mut listed = BTreeSet::new();
         for first in 0..=u8::MAX {
             let (ids, session) = (self.folder().list(first)?, self.0.session()?);
+            listed.extend(ids.iter().copied());
             for id in ids {
                 if Holding::find(&session, id)?.is_none() || DAMAGED_ATTACHMENTS.has(&session, &id)? {
                     self.adopt(id)?;
                 }
             }
         }
-        Ok(())
+        self.each_page(&Place::HELD, |page| {
+            let mut unlisted = page.iter().map(|it| it.0).filter(|id| !listed.contains(id)).peekable();
+            match unlisted.peek() {
+                Some(_) => self.edit(|register| unlisted.try_for_each(|id| register.note_if_missing(id))),
+                None => Ok(()),
+            }
+        })
     }
 
     /// The same, for work that must go on although the disk is full or the volume is away.

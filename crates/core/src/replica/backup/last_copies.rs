@@ -10,6 +10,7 @@ use larch_store::Session;
 use super::marks::Mark;
 use crate::replica::attachments::{Holding, Place};
 use crate::replica::current;
+use crate::replica::custody::LostHistory;
 use crate::replica::rescue::unless_damaged;
 use crate::{Error, Replica, Result, tables};
 
@@ -80,7 +81,8 @@ impl Comparison<'_> {
     /// Among what the replica knows that it cannot read.
     fn set_aside(&self) -> Found {
         let (replica, now, then) = (self.replica, self.now, &self.then);
-        let (ledger, (mut lost, lost_ledgers)) = (current(now)?.mainline.ledger, replica.lost_from_packs()?);
+        let LostHistory { commits: mut lost, ledgers: lost_ledgers } = replica.inventory()?.lost_history()?;
+        let ledger = current(now)?.mainline.ledger;
         lost.extend(tables::INBOX_ASIDE.keys(now)?);
         for id in tables::COMMITS_ASIDE.keys(now)?.into_iter().filter(|_| replica.duties().keeps_history) {
             lost.extend(ledger.has_merged(now, id)?.then_some(id));

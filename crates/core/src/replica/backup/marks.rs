@@ -9,7 +9,8 @@ use larch_store::{Batch, Session};
 use larch_tree::Hash;
 
 use crate::replica::current;
-use crate::tables::{BACKED_UP_AT, BACKUP_MARK, MARKS_OF_BACKUPS};
+use crate::replica::rescue::unless_damaged;
+use crate::tables::{BACKED_UP_AT, BACKED_UP_HEIGHT, BACKUP_MARK, BRANCHES, MARKS_OF_BACKUPS};
 use crate::{Replica, Result};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -33,6 +34,9 @@ impl Mark {
             false => began,
         };
         BACKED_UP_AT.set(changes, &(), &seen_until);
+        let tips = BRANCHES.get(moment, &replica.default_branch().into())?.unwrap_or_default().tips;
+        let height = unless_damaged(current(moment)?.mainline.ledger.next_height(moment, &tips))?;
+        height.inspect(|height| BACKED_UP_HEIGHT.set(changes, &(), height));
         let mark =
             digest("larch backup", &(moment.sequence(), replica.now(), current(moment)?.mainline.id()));
         match replica.may_tidy() && try_to_commit(replica, |batch| MARKS_OF_BACKUPS.set(batch, &mark, &())) {
@@ -41,6 +45,17 @@ impl Mark {
         }
         Ok(())
     }
+}
+
+/// Has a depot remember how far its finished `backup` goes. New vans keep copies of its later commits.
+pub fn note_height(depot: &Replica, backup: &Session) -> Result<()> {
+    let height = BACKED_UP_HEIGHT.get(backup, &())?;
+    if let Some(height) = height.filter(|_| depot.is_depot() && depot.may_tidy())
+        && BACKED_UP_HEIGHT.get(&depot.session()?, &())? != Some(height)
+    {
+        try_to_commit(depot, |batch| BACKED_UP_HEIGHT.set(batch, &(), &height));
+    }
+    Ok(())
 }
 
 fn try_to_commit(replica: &Replica, change: impl Fn(&mut Batch)) -> bool {

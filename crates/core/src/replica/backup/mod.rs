@@ -70,9 +70,12 @@ impl Replica {
     /// Discards one that was cut short before it was ever whole.
     fn finished_backup_in(&self, dir: &Path) -> Result<Option<Replica>> {
         super::require_owner(dir)?;
-        let backup = match Store::open_to_update(self.environment().disk.clone(), dir) {
+        let disk = &self.environment().disk;
+        let backup = match Store::has_format_1(disk.clone(), dir) {
             Err(larch_store::Error::NotAStore(_)) => return Ok(None),
-            opened => opened?,
+            // It could not be updated, and opening it would shut out the release that made it.
+            Ok(true) => return Err(larch_store::Error::OtherBackup(dir.into()).into()),
+            found => found.and_then(|_| Store::open_to_update(disk.clone(), dir))?,
         };
         if tables::UNFINISHED_BACKUP.has(&backup.session()?, &())? && self.is_copied_in(&backup)? {
             backup.discard()?;
@@ -142,6 +145,10 @@ impl Replica {
             copied = self.bring_up_to_date(copied.backup)?;
         }
         let Copied { backup, lacking } = copied;
+        if let count @ 1.. = backup.inventory()?.lost_history()?.count() {
+            return Err(Error::BackupLacksHistory { dir: backup.dir().into(), count });
+        }
+        marks::note_height(self, &backup.session()?)?;
         if lacking.is_empty() {
             return backup.require_history_in_backup().map(|()| backup);
         }

@@ -94,7 +94,7 @@ impl<'a> Gate<'a> {
     /// Whether the commit is here, and is kept out of mainline.
     pub fn holds_barred(&self, id: CommitId) -> Result<bool> {
         COMMITS
-            .get(self.commits.session, &id)?
+            .if_here(self.commits.session, &id)?
             .map_or(Ok(false), |held| self.bars(id, &held.commit.certificate))
     }
 

@@ -54,7 +54,7 @@ impl SliceArrival {
         for (&id, _) in self.entries.iter().filter(|(_, entry)| !entry.is_empty()) {
             let is_known = COMMITS.has(session, &id)? || old.ledger.has_merged(session, id)?;
             if !is_known && self.returned.binary_search_by_key(&id, |it| it.id).is_err() {
-                UNRETURNED.set(batch, &id, &KeptLedger { ledger: old.ledger });
+                await_return(batch, id, old.ledger);
             }
         }
         let new = Mainline {
@@ -84,6 +84,11 @@ impl SliceArrival {
         }
         Ok(Some(new))
     }
+}
+
+/// Has a device ask a depot for one of its own commits. It is given as a difference from the device's `ledger`.
+pub fn await_return(batch: &mut Batch, id: CommitId, ledger: Ledger) {
+    UNRETURNED.set(batch, &id, &KeptLedger { ledger });
 }
 
 /// Keeps a commit of a restored device's that its server could not give when a slice listed it.

@@ -18,7 +18,7 @@ pub(super) mod twin;
 mod widening;
 
 pub use self::access::Access;
-pub use self::arrival::{SliceArrival, store_returned};
+pub use self::arrival::{SliceArrival, await_return, store_returned};
 pub(crate) use self::bounds::Bounds;
 pub use self::footings::{
     awaits_only_footings, footing_for, has_footing, has_strays, make_up_for_footings, stray,

@@ -102,6 +102,7 @@ impl Completion<'_> {
         let retained = van.retain(session, batch, mainline, mainline)?;
         crate::replica::mainline::start_at(batch, &retained);
         Order::default().record(session, batch, Ledger::default(), &[retained])?;
+        van.holdings().await_first_copies(session, batch, ledger)?;
         // A restored depot needs those as well, before it can merge the commits again.
         for footing in super::footings::footings_of_kept(session, ledger)? {
             crate::replica::custody::await_copy(batch, footing);

@@ -7,9 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use super::Holdings;
 use crate::Result;
-use crate::replica::{Replica, commit_if_any};
+use crate::replica::coverage::await_return;
+use crate::replica::rescue::unless_damaged;
+use crate::replica::{Replica, commit_if_any, current};
 use crate::tables::{
-    ASKED_UP_TO, COMMITS, GIVEN_UP, IDENTITY, LEFT_TO_DEPOTS, TOO_LARGE, UNKEPT, plain_record,
+    ASKED_UP_TO, COMMITS, COPIES_FROM, GIVEN_UP, IDENTITY, LEFT_TO_DEPOTS, SCOPE, TOO_LARGE, UNKEPT,
+    UNRETURNED, plain_record,
 };
 
 plain_record!(GivenUp);
@@ -25,7 +28,7 @@ pub struct GivenUp {
 /// depots and their backups hold them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MissingCopies {
-    /// Those that the van has yet to get from a depot: the depots', and its own that it lost in a restore.
+    /// Those that the van has yet to get from a depot: the depots', and its own that it lost in a restore or to damage.
     pub awaited: u64,
     /// Those that it dropped for want of room, and that only one depot may have.
     pub given_up: u64,
@@ -36,7 +39,7 @@ pub struct MissingCopies {
 impl MissingCopies {
     pub(in crate::replica) fn read(session: &Session) -> Result<MissingCopies> {
         Ok(MissingCopies {
-            awaited: UNKEPT.keys(session)?.len() as u64,
+            awaited: (UNKEPT.keys(session)?.len() + UNRETURNED.keys(session)?.len()) as u64,
             given_up: GIVEN_UP.get(session, &())?.map_or(0, |it| it.commits),
             left_to_depots: LEFT_TO_DEPOTS.get(session, &())?.unwrap_or(0),
         })
@@ -59,7 +62,7 @@ impl DepotNames<'_> {
 
 impl Replica {
     /// Lists the commits that a van's mainline gains and that it should fetch: the depots', and its own that are not here.
-    /// Those of a clone's first copy are left out, or every new van would take the fleet's whole history.
+    /// Those of a clone's first copy are [listed apart](Holdings::await_first_copies).
     pub(in crate::replica) fn note_unkept(
         &self,
         session: &Session,
@@ -86,7 +89,54 @@ impl Replica {
     }
 }
 
+impl Replica {
+    /// Has a van or a device fetch again its copy of a merged commit, which it has lost to damage.
+    pub(in crate::replica) fn await_lost_copy(
+        &self,
+        session: &Session,
+        batch: &mut Batch,
+        id: CommitId,
+    ) -> Result<()> {
+        let ledger = current(session)?.mainline.ledger;
+        if self.duties().keeps_history || unless_damaged(ledger.has_merged(session, id))? == Some(false) {
+            return Ok(());
+        }
+        if SCOPE.has(session, &())? {
+            await_return(batch, id, ledger)
+        } else {
+            await_copy(batch, id)
+        }
+        Ok(())
+    }
+}
+
 impl Holdings<'_> {
+    /// Has a new van keep the depots' commits from this `height` on, unless it keeps more already.
+    pub fn keep_copies_from(self, height: u32) -> Result<()> {
+        let (session, mut batch) = (self.0.session()?, Batch::default());
+        if COPIES_FROM.get(&session, &())?.is_none_or(|lowest| height < lowest) {
+            COPIES_FROM.set(&mut batch, &(), &height);
+        }
+        commit_if_any(&session, batch)
+    }
+
+    /// Lists those commits of a van's first whole `ledger`. It would otherwise take the fleet's whole history, or else
+    /// show data that no backup has, and that it could not give back.
+    pub fn await_first_copies(self, session: &Session, batch: &mut Batch, ledger: Ledger) -> Result<()> {
+        let Some(lowest) = COPIES_FROM.get(session, &())? else { return Ok(()) };
+        let roster = self.0.roster(session)?;
+        let depots = DepotNames::of(&roster);
+        for merged in ledger.commits(session, &[]).rev() {
+            match merged? {
+                (id, _) if id.height < lowest => break,
+                (id, summary) if depots.have_made(&summary) => await_copy(batch, id),
+                _ => {}
+            }
+        }
+        COPIES_FROM.remove(batch, &());
+        Ok(())
+    }
+
     pub fn awaits_copies(self) -> Result<bool> {
         Ok(UNKEPT.all(&self.0.session()?).next().is_some())
     }

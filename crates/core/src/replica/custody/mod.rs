@@ -5,6 +5,7 @@
 
 mod dropping;
 mod holdings;
+mod inventory;
 mod mirrors;
 mod missing;
 mod sizes;
@@ -12,6 +13,7 @@ mod sought;
 mod taking;
 
 pub use self::holdings::{Holdings, Tally, note_dropped, note_stored};
+pub use self::inventory::{Inventory, LostHistory};
 pub use self::mirrors::{InCommon, Mirrored, on_two_depots};
 pub use self::missing::{DepotNames, GivenUp, MissingCopies, await_copy, stop_awaiting_copy};
 pub use self::sought::{Hops, Sought};

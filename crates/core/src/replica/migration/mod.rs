@@ -88,6 +88,11 @@ pub fn migrated(store: Store) -> Result<Store> {
     Ok(store)
 }
 
+/// Whether an earlier release could still open `store`. One that is too damaged to tell is opened to be mended.
+pub fn is_due(store: &Store) -> Result<bool> {
+    Ok(unless_damaged(Progress::read(&store.session()?))?.is_some_and(|it| !it.is_complete()))
+}
+
 /// Whether this is an unused backup, which the release that made it could not open once it had been [`migrated`].
 pub fn is_earlier_backup(store: &Store) -> Result<bool> {
     let session = store.session()?;

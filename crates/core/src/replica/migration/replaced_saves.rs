@@ -18,7 +18,7 @@ use crate::tables::{
     BRANCHES, KEPT_SAVES, OPEN_SAVES, OWN_DAY, REPLACED_SAVES, RETURNED_SAVES, SAVE_TIMES, Stored, TAGS,
 };
 
-const TAG_PREFIX: &str = "replaced-by-";
+pub const TAG_PREFIX: &str = "replaced-by-";
 /// The list takes at most this multiple of what the saves changed, with its garbage.
 const ROOM_PER_BYTE: u64 = 3;
 /// For the rest of the upgrade, without which the replica would not open.
@@ -70,7 +70,7 @@ impl Layers {
     }
 }
 
-/// Whether any such tag is left. Its values may name attachments that nothing else does.
+/// Whether any such tag is left.
 pub fn has_tags(session: &Session) -> Result<bool> {
     Ok(TAGS.starting_with(session, TAG_PREFIX.as_bytes()).next().transpose()?.is_some())
 }

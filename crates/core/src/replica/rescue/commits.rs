@@ -146,6 +146,7 @@ impl Replica {
             INBOX_ASIDE.set(batch, &held.id, &());
         }
         drop_commit(batch, &held, false);
+        self.await_lost_copy(session, batch, held.id)?;
         COMMITS_ASIDE.set(batch, &held.id.clone(), &HeldCommit { arrived: self.now(), ..held });
         Ok(())
     }

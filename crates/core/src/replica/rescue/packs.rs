@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ranges::readable_ledger;
 use super::unless_damaged;
+use crate::replica::custody::LostHistory;
 use crate::replica::{Lock, commit_if_any, current};
 use crate::tables::{
     ABRIDGED, COMMITS, LEDGERS, PACK_LOSSES, PACKED_LEDGERS, PACKS, PACKS_ASIDE, plain_record,
@@ -91,6 +92,19 @@ fn take_back_ledger(session: &Session, batch: &mut Batch, root: Hash, aside: Opt
     Ok(true)
 }
 
+/// The commits of mainline that damage has taken from packs, and the roots of the ledgers that it has.
+pub(in crate::replica) fn lost_from_packs(session: &Session) -> Result<LostHistory> {
+    let mut lost = LostHistory::default();
+    for item in PACK_LOSSES.all(session) {
+        match item? {
+            (_, Loss::Commits(ends)) => lost.commits.extend(lacking(session, ends)?),
+            (root, Loss::Ledger) => lost.ledgers.push(root),
+            (_, Loss::Abridged { .. }) => {}
+        }
+    }
+    Ok(lost)
+}
+
 impl Replica {
     /// Takes the packs that have `damaged` nodes out of use, but for what can be read of them.
     #[doc(hidden)]
@@ -115,20 +129,6 @@ impl Replica {
             session.commit(batch)?;
         }
         Ok(())
-    }
-
-    /// The commits of mainline that damage has taken from packs, and the roots of the ledgers that it has.
-    #[doc(hidden)]
-    pub fn lost_from_packs(&self) -> Result<(Vec<CommitId>, Vec<Hash>)> {
-        let (session, mut commits, mut ledgers) = (self.session()?, Vec::new(), Vec::new());
-        for item in PACK_LOSSES.all(&session) {
-            match item? {
-                (_, Loss::Commits(ends)) => commits.extend(lacking(&session, ends)?),
-                (root, Loss::Ledger) => ledgers.push(root),
-                (_, Loss::Abridged { .. }) => {}
-            }
-        }
-        Ok((commits, ledgers))
     }
 
     /// Takes what can be read again of the trees that are set aside, and drops those that have nothing more to give.

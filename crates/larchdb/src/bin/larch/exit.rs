@@ -48,7 +48,9 @@ pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
     let (code, name) = match error.chain().find_map(kind) {
         _ if matches!(
             error.downcast_ref(),
-            Some(larchdb::Error::Held(_) | larchdb::Error::Unconfirmed(_))
+            Some(
+                larchdb::Error::Held(_) | larchdb::Error::Unconfirmed(_) | larchdb::Error::BundleLacks { .. }
+            )
         ) =>
         {
             (11, "waiting")

@@ -285,7 +285,7 @@ impl Porter<'_> {
             it.hear_purges(purges)?;
             // On a full disk this is what lets a van drop them.
             it.0.despite_full_disk(|| it.note_keepers(&held, partner))?;
-            it.trim_cache()
+            it.trim_delivered()
         })
         .await?;
         Ok(Some(lacked))
@@ -303,8 +303,8 @@ impl Porter<'_> {
         Ok(())
     }
 
-    /// Asks whether the depots still have what is no longer owed to them. What they have lost is owed again. False if
-    /// some question had no answer.
+    /// Asks whether the depots still have what is not owed to them. What they have lost is owed, however it came here.
+    /// False if some question had no answer.
     pub(super) async fn check(self, peer: &Peer) -> Result<bool> {
         let (are_depots, key) = (self.are_depots(peer), peer.certificate.key());
         let partner = self.read(move |it| it.namesakes(key)).await?;
@@ -313,9 +313,7 @@ impl Porter<'_> {
             let mut page = self.read(move |it| it.page(&[place], after, PAGE)).await?;
             let Some(&(last, _)) = page.last() else { return Ok(true) };
             after = Some(last);
-            page.retain(|(_, it)| {
-                if are_depots { !it.depots.is_disjoint(&partner) } else { it.source != Source::Fetched }
-            });
+            page.retain(|(_, it)| !are_depots || !it.depots.is_disjoint(&partner));
             if are_depots && self.are_still_shared(peer, &page).await? {
                 continue;
             }

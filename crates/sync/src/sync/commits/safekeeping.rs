@@ -31,8 +31,8 @@ const AT_ONCE: usize = 64;
 const RUNS_AT_ONCE: usize = 4;
 /// With less room for copies than this, each is measured against it.
 const ROOM_FOR_RUNS: u64 = 32 << 20;
-/// Small copies come side by side, each measured against the same room. With less, they could fill the disk.
-const LEAST_ROOM: u64 = 64 << 20;
+/// Small copies come side by side, each measured against the same room. With less than this, they come one at a time.
+const ROOM_FOR_MANY: u64 = 64 << 20;
 /// Steps come in bursts, and each round ends with a write to the disk.
 const REST: Duration = Duration::from_secs(1);
 /// Nothing tells a van that its disk has room again, or that a depot has got a commit that it lacked.
@@ -73,18 +73,15 @@ impl Node {
         loop {
             let passed_over = declined.clone();
             let asking = self.work(move |node| -> Result<_> {
-                if !node.replica.room().fits(LEAST_ROOM)? {
-                    Ok(Vec::new())
-                } else {
-                    to_ask_for(&node.replica, &passed_over)
-                }
+                let at_once = if node.replica.room().fits(ROOM_FOR_MANY)? { AT_ONCE } else { 1 };
+                Ok((to_ask_for(&node.replica, &passed_over)?, at_once))
             });
-            let mut wanted = asking.await?;
+            let (mut wanted, at_once) = asking.await?;
             wanted.retain(|(id, _)| Some(*id) <= newest);
             if wanted.is_empty() {
                 return Ok(());
             }
-            if self.copy_in_runs(depot, wanted.clone()).await? {
+            if at_once > 1 && self.copy_in_runs(depot, wanted.clone()).await? {
                 self.write(|node| node.replica.holdings().count_new_copies()).await?;
                 continue;
             }
@@ -96,7 +93,7 @@ impl Node {
                     kept => kept.map(|()| Ok(id)),
                 }
             });
-            let outcomes: Vec<_> = fetches.buffered(AT_ONCE).try_collect().await?;
+            let outcomes: Vec<_> = fetches.buffered(at_once).try_collect().await?;
             let (asked, too_large): (Vec<_>, _) = outcomes.into_iter().partition_result();
             self.pass_over(too_large).await?;
             declined.extend(self.write(move |node| node.replica.holdings().note_asked(asked)).await?);

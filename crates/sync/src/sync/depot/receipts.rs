@@ -18,13 +18,15 @@ impl Depot {
     pub(in crate::sync) async fn receipt(&self, peer: &Peer, question: Question) -> Result<Receipt> {
         let question = Arc::new(question);
         let finding = self.look_into(peer, &question).await?;
-        self.work(move |node| node.sign_receipt(&question, finding)).await
+        let is_damaged = Box::pin(self.stays_damaged_despite(peer)).await?;
+        self.work(move |node| node.sign_receipt(&question, finding, is_damaged)).await
     }
 
     async fn look_into(&self, peer: &Peer, question: &Arc<Question>) -> Result<Finding> {
-        let (deadline, lacks_history) = (Instant::now() + HELD_FOR, self.view().lacks_history);
+        let deadline = Instant::now() + HELD_FOR;
+        let has_all_history = self.work(|node| node.replica.inventory()?.has_all_history()).await?;
         loop {
-            let (asked, before) = (question.clone(), self.view().mainline);
+            let (asked, before, sequence) = (question.clone(), self.view().mainline, self.view().sequence);
             let Some(lacking) = self.work(move |node| node.lacking(&asked)).await? else {
                 return Ok(Finding::UnknownMainline);
             };
@@ -32,8 +34,10 @@ impl Depot {
                 break;
             }
             let may_have_all = |view: &View| {
-                (view.mainline != before || lacking.iter().all(|id| view.inbox.contains_key(id)))
-                    .then_some(())
+                (view.mainline != before
+                    || !has_all_history && view.sequence != sequence
+                    || lacking.iter().all(|id| view.inbox.contains_key(id)))
+                .then_some(())
             };
             if Instant::now() >= deadline
                 || timeout_at(deadline, self.until(None, may_have_all)).await.is_err()
@@ -48,10 +52,10 @@ impl Depot {
         let view = self.view();
         let (mainline, commits) =
             view.head.map_or((view.mainline, view.commits), |head| (head.claim.to, head.claim.commits));
-        Ok(if lacks_history && question.mainline.is_some() {
-            Finding::HasAllListed { mainline, commits }
-        } else {
+        Ok(if has_all_history {
             Finding::HasAll { mainline, commits }
+        } else {
+            Finding::HasAllListed { mainline, commits }
         })
     }
 }

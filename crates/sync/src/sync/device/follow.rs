@@ -148,10 +148,11 @@ impl Following<'_> {
         owed: Option<BTreeSet<CommitId>>,
     ) -> Result<()> {
         let Some(ticket) = tickets.open(goal) else { return Ok(()) };
+        let receipt = self.device.receipt_from(self.server, taken).await?;
         let closing = self.device.write(move |device| {
             let replica = &device.replica;
             let mainline = current(&replica.session()?)?.mainline.id();
-            replica.despite_full_disk(|| replica.close_wait(goal, ticket, &taken, owed.as_ref(), mainline))
+            replica.despite_full_disk(|| replica.close_wait(goal, ticket, &receipt, owed.as_ref(), mainline))
         });
         closing.await.map(drop)
     }

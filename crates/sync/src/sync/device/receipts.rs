@@ -1,21 +1,22 @@
-//! Ending a device's waits while it is linked only to a van, which passes its question on to a depot.
+//! Getting a depot's receipt for a device's waits, directly or through a van.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use larch_core::replica::current;
-use larch_history::{MainlineId, Slice};
+use larch_core::replica::{Receipted, current};
+use larch_history::{CommitId, MainlineId, Slice};
 use larch_store::Batch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Device;
-use crate::exchange::receipt::{Finding, Question, Receipt};
+use crate::exchange::receipt::{Answer, Finding, Question, Receipt};
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::view::View;
 use crate::sync::waiting::patience::Awaited;
 use crate::tables::FUTILE_WAIT;
-use crate::{Access, Goal, Result, Role};
+use crate::{Access, Error, Goal, Result, Role};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
@@ -44,17 +45,31 @@ impl Device {
         }
     }
 
-    /// The finding, and the name of the depot. `None` unless one in good standing has answered.
-    async fn inquire(&self, van: &Peer, question: &Question) -> Result<Option<(Finding, String)>> {
+    /// `None` unless a depot in good standing has answered.
+    async fn inquire(&self, server: &Peer, question: &Question) -> Result<Option<Answer>> {
         let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
-        let receipt = ask::<Option<Receipt>>(&van.caller, &request).await?;
-        Ok(receipt
-            .and_then(|it| it.check(question, &self.view().roster).ok())
-            .map(|(finding, depot)| (finding, depot.name)))
+        let receipt = ask::<Option<Receipt>>(&server.caller, &request).await?;
+        Ok(receipt.and_then(|it| it.check(question, &self.view().roster).ok()))
     }
 
-    fn nonce(&self) -> [u8; 16] {
-        (self.replica.environment().random)().first_chunk().copied().unwrap_or_default()
+    /// A receipt from a `depot` that has `taken` those commits, and has the rest in its mainline. If it lacks some of
+    /// its history, it is first given what this device has of that.
+    pub(super) async fn receipt_from(&self, depot: &Peer, taken: BTreeSet<CommitId>) -> Result<Receipted> {
+        let mut question = Question::about(&self.replica, None, BTreeSet::new());
+        let unsigned = || Error::Peer(format!("{} gave no receipt", depot.name()));
+        let mut answer = self.inquire(depot, &question).await?.ok_or_else(unsigned)?;
+        if let Finding::HasAllListed { .. } = answer.finding {
+            let standing = self.standing().await?;
+            let from = standing.clone();
+            question.carried = self.work(move |_| from.merged_among(from.all_sent()?)).await?;
+            // The receipt says what became of them.
+            if let Err(error) = self.deliver(depot, &standing, &question.carried, true).await {
+                tracing::debug!(%error, "a depot has not taken the history that it lacks");
+            }
+            answer = self.inquire(depot, &question).await?.ok_or_else(unsigned)?;
+        }
+        let lacked = (&question.carried - &answer.covered.commits).len() as u64;
+        Ok(Receipted { commits: taken, merged_commits_lacked: lacked, ..answer.covered })
     }
 
     /// Follows the van until the device has all of a `depot`'s mainline, of so many commits. Gives the one that it then has.
@@ -67,12 +82,10 @@ impl Device {
                 return Ok(Some(own.id));
             } else if own.commits > wanted.1 {
                 // A device has no ledger to compare. But each of one depot's mainlines has all of its shorter ones.
-                let (nonce, mainline) = (self.nonce(), Some(own.id));
-                let question = Question { nonce, mainline, commits: [].into(), wants_newest: false };
+                let question = Question::about(&self.replica, Some(own.id), BTreeSet::new());
                 let answer = self.inquire(van, &question).await?;
-                return Ok(
-                    mainline.filter(|_| matches!(answer, Some((Finding::HasAll { .. } | Finding::HasAllListed { .. }, it)) if it == depot))
-                );
+                let has_it = |it: &Answer| it.finding.mainline().is_some() && it.depot.name == depot;
+                return Ok(answer.filter(has_it).map(|_| own.id));
             } else if !is_level || Instant::now() >= deadline {
                 return Ok(None);
             }
@@ -82,23 +95,21 @@ impl Device {
 
     async fn confirm(&self, van: &Peer, goal: Goal, ticket: u64) -> Result<()> {
         let standing = self.standing().await?;
-        let mut question = Question {
-            nonce: self.nonce(),
-            mainline: standing.slice.as_ref().map(|slice| slice.of.id),
-            commits: standing.outgoing.clone(),
-            wants_newest: goal == Goal::Current,
-        };
+        let mainline = standing.slice.as_ref().map(|slice| slice.of.id);
+        let mut question = Question::about(&self.replica, mainline, standing.outgoing.clone());
+        question.wants_newest = goal == Goal::Current;
         drop(standing);
-        let mut finding = self.inquire(van, &question).await?;
-        if matches!(finding, Some((Finding::UnknownMainline | Finding::HasAllListed { .. }, _))) {
+        let Some(mut answer) = self.inquire(van, &question).await? else { return Ok(()) };
+        if matches!(answer.finding, Finding::UnknownMainline | Finding::HasAllListed { .. }) {
             // Of that mainline a device has only its own commits, so only those can depend on it.
             let standing = self.standing().await?;
             (question.mainline, question.commits) = (None, self.work(move |_| standing.all_sent()).await?);
-            finding = self.inquire(van, &question).await?;
+            let Some(fuller) = self.inquire(van, &question).await? else { return Ok(()) };
+            answer = fuller;
         }
-        let Some((Finding::HasAll { mainline, commits }, depot)) = finding else { return Ok(()) };
+        let Some(depots) = answer.finding.mainline() else { return Ok(()) };
         let reached = match goal {
-            Goal::Current => self.reach(van, &depot, (mainline, commits)).await?,
+            Goal::Current => self.reach(van, &answer.depot.name, depots).await?,
             Goal::Delivered => None,
         };
         self.write(move |device| {
@@ -106,7 +117,7 @@ impl Device {
             let own = current(&session)?.mainline;
             if goal == Goal::Delivered || Some(Slice::fleets_name_for(&session, own)?.0) == reached {
                 replica.despite_full_disk(|| {
-                    replica.close_wait(goal, ticket, &question.commits, Some(&question.commits), own.id())
+                    replica.close_wait(goal, ticket, &answer.covered, Some(&question.commits), own.id())
                 })?;
             } else if Access::of(&replica.identity(&session)?.certificate).only.is_some()
                 && FUTILE_WAIT.get(&session, &())? != Some(ticket)

@@ -53,7 +53,9 @@ impl Node {
             Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),
             Request::Lacking { question } => {
                 peer.certificate.require_depot()?;
-                encode(&self.work(move |node| node.not_held(&question)).await?)
+                Box::pin(self.ask_for_lost_history(peer)).await?;
+                let is_damaged = Box::pin(self.stays_damaged_despite(peer)).await?;
+                encode(&self.work(move |node| node.not_held(&question, is_damaged)).await?)
             }
             Request::Receipt { question, hops } => encode(&match self.acting() {
                 Acting::Van(van) => van.relay_question(question, hops).await,

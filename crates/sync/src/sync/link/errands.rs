@@ -25,8 +25,7 @@ impl Node {
             let left = self.repair_from(peer, self.find_damage().await?).await?;
             let damaged = left.clone();
             self.work(move |node| unless_damaged(node.replica.set_damaged_packs_aside(&damaged))).await?;
-            let lost = self.work(|node| node.replica.lost_from_packs()).await?;
-            self.ask_for_packed_commits(peer, lost).await.map(|()| left)
+            self.ask_for_lost_history(peer).await.map(|()| left)
         };
         self.rescue(self.visit_to_mend(link, mending).await?).await?;
         self.work(|node| node.replica.verify()).await

@@ -236,7 +236,10 @@ impl Node {
                     .chain(roster.ruling().cloned().map(Fact::Ruled))
                     .collect();
                 let recovery = self.work(|node| node.replica.recovery()).await?;
-                Ok(Ok(Welcome { certificate, facts, recovery }))
+                let backed_up_height = self
+                    .work(|node| crate::tables::BACKED_UP_HEIGHT.get(&node.replica.session()?, &()))
+                    .await?;
+                Ok(Ok(Welcome { certificate, facts, recovery, backed_up_height }))
             }
             Err(Error::Refused(refusal)) => Ok(Err(refusal)),
             Err(error) => Err(error),

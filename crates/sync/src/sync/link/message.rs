@@ -269,6 +269,8 @@ tagged! {
         1 => certificate: Certificate,
         2 => facts: Vec<Fact>,
         3 => recovery: Recovery,
+        /// The depot's last backup lacks its commits of this height or more.
+        20 => backed_up_height: Option<u32>,
     }
 }
 

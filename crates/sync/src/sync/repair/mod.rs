@@ -6,8 +6,9 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use larch_core::replica::current;
+use larch_core::replica::custody::LostHistory;
 use larch_core::replica::rescue::unless_damaged;
-use larch_history::{CommitId, Ledger};
+use larch_history::Ledger;
 use larch_store::{Batch, Damage};
 use larch_tree::Hash;
 use tokio::time::{Instant, timeout};
@@ -52,26 +53,29 @@ impl Rounds {
 
 impl Node {
     pub(super) async fn scrub_and_repair(&self) -> Result<()> {
-        let (mut rest, mut damaged_since) = (SCRUB_EVERY, None);
+        let (mut rest, mut damaged_since, mut was_known) = (SCRUB_EVERY, None, false);
         loop {
             let failures = self.failure.lock().0;
-            let met_damage = self.until(None, |_| {
+            let met_damage = self.until(None, |view| {
                 let (count, last) = self.failure.lock().clone();
                 let is_damage = matches!(last, Some(Failure::Other(error)) if error.is_on_this_disk());
-                (count > failures && is_damage).then_some(())
+                (count > failures && is_damage || view.has_known_damage && !was_known).then_some(())
             });
             // The scrub may be far from damage that was met elsewhere, and must not declare it gone.
             let has_damage =
-                timeout(rest, met_damage).await.is_ok() || self.troubles.lock().damaged_nodes > 0;
+                timeout(rest, met_damage).await.is_ok() || !self.troubles.lock().damaged.is_empty();
             let began = Instant::now();
             let (mut damaged, has_finished) = if has_damage {
                 (self.find_damage().await?, false)
             } else {
                 self.work(|node| node.scrub_more()).await?
             };
+            // A part of the disk that is sound says nothing of the rest.
+            if !damaged.is_empty() {
+                self.note_damage(&damaged).await?;
+            }
             rest = if has_finished && damaged.is_empty() { REST_AFTER_PASS } else { SCRUB_EVERY };
             let started = Instant::now();
-            self.troubles.lock().damaged_nodes = in_use(&damaged);
             damaged_since = (in_use(&damaged) > 0).then(|| damaged_since.unwrap_or(started));
             if let Some(since) = damaged_since {
                 let found =
@@ -86,7 +90,6 @@ impl Node {
                     let lost = self.work(|node| node.replica.lost_edits()).await?;
                     lost.inspect(|lost| self.report_failure("scrubbing", lost));
                 }
-                self.troubles.lock().damaged_nodes = in_use(&damaged);
                 rest = if in_use(&damaged) == 0 { rest } else { ASK_AGAIN_AFTER.max(began.elapsed()) };
             }
             for peer in self.peers() {
@@ -96,6 +99,7 @@ impl Node {
             if self.work(|node| node.replica.has_edits_aside()).await? {
                 rest = rest.min(ASK_AGAIN_AFTER.max(began.elapsed()));
             }
+            was_known = self.view().has_known_damage;
             // Work that keeps failing must not keep the disk busy with checks.
             tokio::time::sleep_until(started + Duration::from_secs(1)).await;
         }
@@ -143,18 +147,41 @@ impl Node {
     /// It includes the damage to what is set aside, which a peer may mend too.
     pub(super) async fn find_damage(&self) -> Result<Vec<Damage>> {
         let verified = self.work(|node| node.replica.store().verify()).await?;
-        Ok([verified.damaged, verified.set_aside].concat())
+        let damaged = [verified.damaged, verified.set_aside].concat();
+        self.note_damage(&damaged).await.map(|()| damaged)
+    }
+
+    async fn note_damage(&self, damaged: &[Damage]) -> Result<()> {
+        let has_any = in_use(damaged) > 0;
+        self.troubles.lock().damaged = damaged.iter().filter(|it| is_in_use(it)).cloned().collect();
+        self.work(move |node| node.replica.note_damage(has_any)).await;
+        self.refresh().await
+    }
+
+    /// Before a depot gives its word, it mends what it can of its known damage from `asker`, which may be about to go.
+    pub(in crate::sync) async fn stays_damaged_despite(&self, asker: &Peer) -> Result<bool> {
+        let is_noted = || self.work(|node| node.replica.inventory()?.has_known_damage());
+        if is_noted().await? {
+            // Another process may have found it. A whole fleet may be asking, and one search will do.
+            let _turn = self.searching_for_damage.lock().await;
+            if is_noted().await? && self.troubles.lock().damaged.is_empty() {
+                self.find_damage().await?;
+            }
+        }
+        let mut damaged = self.troubles.lock().damaged.clone();
+        if !asker.is_device() {
+            damaged = self.repair_from(asker, damaged).await?;
+        }
+        Ok(in_use(&damaged) > 0)
     }
 
     /// Fetches what `peer` has of the work that was set aside, so that it is neither lost nor saved again.
     pub(super) async fn ask_for_set_aside(&self, peer: &Peer) -> Result<()> {
         let (mut rounds, mut has_asked) = (Rounds::default(), false);
         loop {
-            let (damaged, lost) =
-                self.work(|node| (node.replica.unasked_damage(), node.replica.lost_from_packs())).await;
-            let damaged = damaged?;
+            let damaged = self.work(|node| node.replica.unasked_damage()).await?;
             if !rounds.is_worth_another(&damaged) {
-                self.ask_for_packed_commits(peer, lost?).await?;
+                self.ask_for_lost_history(peer).await?;
                 break;
             }
             has_asked = true;
@@ -168,11 +195,9 @@ impl Node {
     }
 
     /// Fetches those that `peer` has of the commits and ledgers that damaged packs have lost.
-    pub(super) async fn ask_for_packed_commits(
-        &self,
-        peer: &Peer,
-        (commits, ledgers): (Vec<CommitId>, Vec<Hash>),
-    ) -> Result<()> {
+    pub(in crate::sync) async fn ask_for_lost_history(&self, peer: &Peer) -> Result<()> {
+        let LostHistory { commits, ledgers } =
+            self.work(|node| node.replica.inventory()?.lost_history()).await?;
         for id in commits {
             if let Err(error) = self.fetch_commit(peer, id, Form::Trees, None).await {
                 tracing::debug!(?id, peer = peer.name(), %error, "a lost commit was not fetched");

@@ -16,7 +16,8 @@ const FAILING_FOR: Duration = Duration::from_secs(45);
 #[derive(Default)]
 pub struct Troubles {
     by_task: BTreeMap<&'static str, TaskFailures>,
-    pub damaged_nodes: usize,
+    /// The nodes in use that the last search found damaged.
+    pub damaged: Vec<larch_store::Damage>,
 }
 
 /// The failures of one kind of work.
@@ -137,7 +138,7 @@ impl Node {
         let troubles = self.troubles.lock();
         Ok(Health {
             failures: troubles.by_task.values().cloned().collect(),
-            damaged_nodes: troubles.damaged_nodes,
+            damaged_nodes: troubles.damaged.len(),
             is_disk_full,
             has_stuck_work,
             is_shut_out: shut_out.is_some(),

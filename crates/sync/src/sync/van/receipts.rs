@@ -7,7 +7,7 @@ use itertools::Itertools;
 use larch_history::MainlineId;
 use tokio::time::{sleep, timeout};
 
-use crate::exchange::receipt::{Finding, Naming, Question, Receipt};
+use crate::exchange::receipt::{Answer, Finding, Naming, Question, Receipt};
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::van::Van;
@@ -87,20 +87,21 @@ impl Van {
         for naming in [Naming::ById, Naming::FromOldest, Naming::InPart, Naming::InFull] {
             let wants_newest = goal == Goal::Current && naming != Naming::InPart;
             let question = self.work(move |node| node.question(wants_newest, naming)).await?;
-            let Some((mut finding, mut depot)) = self.inquire(peer, &question).await? else { break };
-            if let Finding::HasAllListed { .. } = finding {
+            let Some(mut answer) = self.inquire(peer, &question).await? else { break };
+            if let Finding::HasAllListed { .. } = answer.finding {
                 let mut fuller = question.clone();
                 fuller.commits.extend(self.work(|node| node.guarded_commits()).await?);
                 if fuller.commits != question.commits {
                     if peer.is_depot() {
                         self.offer_everything(peer).await?;
                     }
-                    let Some(answer) = self.inquire(peer, &fuller).await? else { break };
-                    (finding, depot) = answer;
+                    let Some(fuller) = self.inquire(peer, &fuller).await? else { break };
+                    answer = fuller;
                 }
             }
+            let Answer { finding, depot, covered } = answer;
             match finding {
-                Finding::HasAll { .. } if naming == Naming::InPart => {}
+                Finding::HasAll { .. } | Finding::HasAllListed { .. } if naming == Naming::InPart => {}
                 Finding::HasAll { mainline, commits } | Finding::HasAllListed { mainline, commits } => {
                     // So `status` agrees with the wait.
                     self.state
@@ -122,7 +123,11 @@ impl Van {
                         })
                         .await?;
                     }
-                    return self.write(move |node| node.close_wait(goal, ticket, &question, mainline)).await;
+                    let closing = self.write(move |node| {
+                        let (van, asked) = (&node.replica, Some(&question.commits));
+                        van.despite_full_disk(|| van.close_wait(goal, ticket, &covered, asked, mainline))
+                    });
+                    return closing.await;
                 }
                 Finding::UnknownMainline if peer.is_depot() && naming == Naming::ById => {
                     self.offer_everything(peer).await?
@@ -134,11 +139,7 @@ impl Van {
         Ok(false)
     }
 
-    async fn inquire(
-        &self,
-        peer: &Peer,
-        question: &Question,
-    ) -> Result<Option<(Finding, larch_core::replica::Holder)>> {
+    async fn inquire(&self, peer: &Peer, question: &Question) -> Result<Option<Answer>> {
         let request = Request::Receipt { question: question.clone(), hops: UNREACHED };
         let receipt = ask::<Option<Receipt>>(&peer.caller, &request).await?;
         Ok(receipt.map(|it| it.check(question, &self.view().roster)).transpose()?)
@@ -149,11 +150,6 @@ impl Van {
         let has_passed =
             |view: &View| Some(has_passed_through(view, mainline)).filter(|&it| it || view.commits > commits);
         timeout(Awaited::Van.limit(), self.until(None, has_passed)).await.unwrap_or(false)
-    }
-
-    fn close_wait(&self, goal: Goal, ticket: u64, question: &Question, depots: MainlineId) -> Result<bool> {
-        let asked = &question.commits;
-        self.replica.despite_full_disk(|| self.replica.close_wait(goal, ticket, asked, Some(asked), depots))
     }
 
     /// Passes another van's question on. `None` if there is no way to a depot.

@@ -170,6 +170,20 @@ impl Van {
         .await
     }
 
+    /// How many of the crew's commits this van's mainline has, and the depot's lacks, as after a restore.
+    pub(in crate::sync) async fn count_own_merged_lacking_at(&self, depot: &Peer) -> Result<usize> {
+        if !self.is_stranded(&self.view()) {
+            return Ok(0);
+        }
+        let (sessions, theirs) = self.published_ledger(depot).await?;
+        self.work(move |node| {
+            let (ours, session) = (current(&sessions[0])?.mainline.ledger, &sessions[sessions.len() - 1]);
+            let lacked = ours.gained_since(session, theirs);
+            lacked.process_results(|lacked| lacked.filter(|(_, it)| it.author == node.replica.name()).count())
+        })
+        .await
+    }
+
     /// The ledger that the depot has published, and the sessions that keep it.
     pub(in crate::sync) async fn published_ledger(&self, depot: &Peer) -> Result<(Vec<Session>, Ledger)> {
         let mut sessions = vec![self.replica.session()?];

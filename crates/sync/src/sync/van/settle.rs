@@ -1,6 +1,7 @@
 //! A van's side of a one-off `sync`, as the caller and as the server.
 
-use larch_core::replica::OwnWork;
+use larch_core::replica::{OwnWork, commit_if_any, current};
+use larch_store::Batch;
 
 use crate::sync::link::message::Settled;
 use crate::sync::link::peer::Peer;
@@ -44,13 +45,28 @@ impl Van {
         }
         self.follower().take_word_of(peer).await?;
         Box::pin(self.learn_deletions(is_at_depot.then_some(peer))).await;
-        if !is_cloned || !is_at_depot {
+        if !is_at_depot {
             return Ok(0);
         }
+        if !is_cloned {
+            let listing = self.write(|node| {
+                let (session, mut batch) = (node.replica.session()?, Batch::default());
+                let ledger = current(&session)?.mainline.ledger;
+                node.replica.holdings().await_first_copies(&session, &mut batch, ledger)?;
+                commit_if_any(&session, batch)
+            });
+            listing.await?;
+        }
         self.take_for_safekeeping(peer, &mut Default::default()).await?;
+        if !is_cloned {
+            return Ok(0);
+        }
         let own = self.work(|node| OwnWork::read(&node.replica, &node.replica.session()?)).await?;
         let waiting = own.commits.into_keys().filter(|id| offered.inbox.contains_key(id));
-        self.count_unmerged_at(peer, waiting.collect()).await
+        match self.count_unmerged_at(peer, waiting.collect()).await? {
+            0 => self.count_own_merged_lacking_at(peer).await,
+            stuck => Ok(stuck),
+        }
     }
 
     async fn round(&self, peer: &Peer) -> Result<()> {

@@ -236,17 +236,36 @@ fn a_lone_depot_works_on_with_a_damaged_pack_and_says_so() {
     depot.back_up("/earlier").unwrap();
     let damaged = ruin(&disk.copy(), &depot, 1, false);
     damaged.set_damaged_packs_aside(&damaged.verify().unwrap().damaged).unwrap();
-    let lost = damaged.lost_from_packs().unwrap().0;
+    let lost = damaged.inventory().unwrap().lost_history().unwrap().commits;
     assert!((1..12).contains(&lost.len()), "{lost:?}");
     home(&damaged).put("new", "work").unwrap();
     assert_eq!(damaged.integrate().unwrap().commits, 1);
     damaged.gc().unwrap();
-    let restored = damaged.back_up("/backup").unwrap();
-    assert_eq!(restored.lost_from_packs().unwrap().0, lost);
+    assert!(matches!(damaged.back_up("/backup"), Err(crate::Error::BackupLacksHistory { .. })));
+    let restored = Replica::open_in(damaged.environment().clone(), "/backup".as_ref()).unwrap();
+    assert_eq!(restored.inventory().unwrap().lost_history().unwrap().commits, lost);
+    assert_eq!(restored.verify().unwrap().lost_commits, lost.len() as u64);
     let refusal = damaged.update_backup("/earlier").map(drop).unwrap_err().to_string();
     assert!(refusal.contains("has lost to damage"), "{refusal}");
     assert_eq!(damaged.verify().unwrap().damaged.len(), 1);
     assert!(home(&damaged).revert(&lost[0].to_string()).is_err());
+}
+
+#[test]
+fn a_retiring_depot_gives_back_the_commits_that_the_other_has_lost() {
+    let disk = MemoryDisk::new();
+    let (depot, _) = aged(&disk);
+    PACKS.simulate();
+    pack_all(&depot);
+    let leaver = second_depot(&depot);
+    let damaged = ruin(&disk.copy(), &depot, 1, false);
+    damaged.set_damaged_packs_aside(&damaged.verify().unwrap().damaged).unwrap();
+    assert!(damaged.verify().unwrap().lost_commits > 0);
+    let sync = serving(&damaged, async |dial| {
+        Node::brief(&leaver, Arc::new(drop))?.exchange(dial(leaver.key())).await
+    });
+    assert!(sync.unwrap().unconfirmed.is_empty());
+    assert_eq!(history(&damaged).unwrap(), history(&depot).unwrap());
 }
 
 /// Those whose nodes are stored: the ones that others are cut from, and then the ones that are not yet abridged.

@@ -8,6 +8,7 @@ use larch_tree::{Difference, Edit, KeyRange, Tree};
 use super::super::ranges::{readable_ledger, readable_mainline, unreadable};
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::coverage::twin;
+use crate::replica::local_work::SALVAGE_TAG;
 use crate::replica::steps::forget_partial_step;
 use crate::replica::{HeadEdit, LARGEST_STEP, Lock, commit_if_any, current, first_step};
 use crate::tables::{
@@ -15,7 +16,6 @@ use crate::tables::{
 };
 use crate::{Replica, Result};
 
-const TAG: &str = "before-salvage-";
 const MOST_LEDGERS_TRIED: usize = 1024;
 
 impl Replica {
@@ -77,7 +77,7 @@ impl Replica {
         }
         forget_later_mainline(&mut batch);
         let Some(first) = lost.first() else { return Ok(session.commit(batch)?) };
-        let tag = format!("{TAG}{}", first.short());
+        let tag = format!("{SALVAGE_TAG}{}", first.short());
         TAGS_ASIDE.set(&mut batch, &tag, &BranchHead::at(later));
         session.commit(batch)?;
         let commits = lost.iter().map(CommitId::short).join(", ");

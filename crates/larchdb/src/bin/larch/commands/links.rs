@@ -18,7 +18,7 @@ const SHOW_EVERY: Duration = Duration::from_secs(1);
 #[derive(Args)]
 #[command(group(ArgGroup::new("goal").required(true).multiple(true)))]
 pub struct Wait {
-    /// Until a depot holds all of this van's work, with its attachments
+    /// Until a depot holds all of this van's work and attachments, and all that it carries for other crews
     #[arg(long, group = "goal")]
     delivered: bool,
     /// Until that work is in mainline too, and this van has the depot's mainline
@@ -41,11 +41,12 @@ pub fn wait(context: &mut Context, Wait { delivered, current, except_local, time
     let replica = context.replica()?;
     let (wait, started) =
         (replica.start_wait(if current { Goal::Current } else { Goal::Delivered })?, Instant::now());
+    let wait = if delivered { wait.and_delivered() } else { wait };
     let wait = if except_local { wait.except_local() } else { wait };
     let left = || timeout.unwrap_or(Duration::MAX).saturating_sub(started.elapsed());
     let (bar, mut has_warned) = (progress::bar("Waiting", progress::BUSY, 0), false);
     while !wait.at_most(left().min(SHOW_EVERY))? {
-        let (standing, obstacle) = (standing(&replica)?, obstacle(&replica)?);
+        let (standing, obstacle) = (standing(&replica, &wait)?, obstacle(&replica)?);
         if left().is_zero() {
             let all = [format!(
                 "the time ran out with no word from a depot that it is done. When last heard: {standing}"
@@ -60,9 +61,6 @@ pub fn wait(context: &mut Context, Wait { delivered, current, except_local, time
         bar.set_message(standing);
     }
     drop(bar);
-    if delivered && current && !except_local {
-        wait.unconfirmed()?.require_none()?;
-    }
     let status = replica.status()?;
     status.taken_back.iter().for_each(|it| context.out.note(it));
     for work in status.local_work {
@@ -88,13 +86,17 @@ pub fn wait(context: &mut Context, Wait { delivered, current, except_local, time
     })
 }
 
-fn standing(replica: &Replica) -> Result<String> {
+fn standing(replica: &Replica, wait: &larchdb::Wait) -> Result<String> {
+    let carried = Some(wait.unconfirmed()?.commits).filter(|&count| count > 0);
+    let carried = carried
+        .map(|it| format!("Also kept here, and not known to be at a depot: {}", show::count(it, "commit")));
     let attachments = super::attachments::undelivered_line(&replica.attachments().status()?);
     Ok(replica
         .transfers()?
         .iter()
         .flat_map(transfer_lines)
         .chain(attachments)
+        .chain(carried)
         .map(|line| line.trim().to_owned())
         .join(". "))
 }

@@ -160,6 +160,7 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             .with("bytes", bytes)
             .texts("damaged", damaged.iter().map(|it| it.link.hash))
             .texts("damaged_deltas", verified.damaged_deltas.iter().copied())
+            .with("lost_commits", verified.lost_commits)
             .with("attachments", attachments.sound.count + attachments.damaged.len() as u64)
             .texts("damaged_attachments", &attachments.damaged)
             .keys("absent_attachments", absent.iter().map(|it| &it.0))
@@ -167,6 +168,9 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
             .texts("holes", &holes)
     };
     let finding = match damaged.len() + verified.damaged_deltas.len() + attachments.damaged.len() {
+        0 if verified.lost_commits > 0 => {
+            format!("{} lost", show::count(verified.lost_commits, "old commit"))
+        }
         0 => "all sound".into(),
         count if verified.has_wrong_bytes || !attachments.damaged.is_empty() => format!("{count} damaged"),
         count => format!("{count} unreadable"),
@@ -199,6 +203,9 @@ pub fn verify(context: &mut Context, Verify { repair_from }: Verify) -> Result<(
     let advice = match (damaged.len(), verified.damaged_deltas.len()) {
         (0, 0) if !attachments.damaged.is_empty() => {
             "attachments are damaged or missing, and are not given out. `serve`, or `larch verify --repair-from ADDRESS`, mends them from a peer that has them"
+        }
+        (0, _) if verified.lost_commits > 0 => {
+            "earlier damage took old commits from this depot. Keep earlier backups. `larch verify --repair-from ADDRESS` fetches them from a peer that has them"
         }
         (0, 0) => return Ok(()),
         _ if !verified.has_wrong_bytes => {

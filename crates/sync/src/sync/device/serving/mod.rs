@@ -284,8 +284,7 @@ impl Host {
                 Ok(Request::History { key, .. } | Request::Write { key, .. }) => {
                     Access::require_readable(&self.device().certificate, &coverage_of([key]))?
                 }
-                // A depot gives its word in each round, and a van passes the question on.
-                Ok(Request::Receipt { .. }) if !self.replica.duties().merges => {}
+                Ok(Request::Receipt { .. }) => {}
                 _ => return Err(Error::Invalid("this replica answers no such request from a device".into())),
             }
             return self.answer(self.device(), request?).await;

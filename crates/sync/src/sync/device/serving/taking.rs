@@ -71,7 +71,8 @@ impl Host {
     }
 
     fn wants(&self, session: &Session, gate: &Gate, id: CommitId) -> Result<bool> {
-        let is_wanted = is_lacking(session, id)? || self.is_sought(id) && !COMMITS.has(session, &id)?;
+        let keeps_it = self.replica.duties().keeps_history || self.is_sought(id);
+        let is_wanted = is_lacking(session, id)? || keeps_it && !COMMITS.has(session, &id)?;
         Ok(is_wanted && !gate.holds_barred(id)?)
     }
 
@@ -181,7 +182,13 @@ impl Host {
                 if !host.admits(&session, &gate, &held)? {
                     return Ok(());
                 }
-                if let Some(placed) = placer.place(&host.cutter(), &session, held.clone())? {
+                let is_merged = current(&session)?.mainline.ledger.has_merged(&session, held.id)?;
+                let placed = placer.place(&host.cutter(), &session, held.clone())?;
+                if is_merged && host.replica.duties().keeps_history {
+                    // It only fills a gap in history, and a new footing would change what it had seen.
+                    arrival.commits.extend(placed.filter(|it| it.footing.is_none()).map(|it| it.held));
+                    return Ok(());
+                } else if let Some(placed) = placed {
                     arrival.commits.extend(placed.into_commits());
                     return Ok(());
                 }
