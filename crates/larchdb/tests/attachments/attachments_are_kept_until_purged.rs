@@ -370,6 +370,8 @@ fn empty_files_do_not_pile_up_in_the_cache() {
         home(&crew).attach([number], &b""[..]).unwrap();
     }
     fleet.sync(&crew);
+    fleet.sync(&fleet.join("depot-2", Role::Depot));
+    fleet.sync(&crew);
     assert_eq!([status(&fleet.depot).kept.count, status(&crew).cached.count], [5, 2]);
 }
 

@@ -342,7 +342,7 @@ fn word_of_what_two_depots_have_reaches_a_van_through_vans_and_lapses_with_eithe
 }
 
 #[test]
-fn a_reply_that_was_made_before_the_first_bundle_was_applied_reports_only_what_that_did_not_carry() {
+fn a_reply_that_was_made_before_the_first_bundle_was_applied_reports_all_that_its_maker_lacks() {
     for is_restored in [false, true] {
         let fleet = Fleet::with_keys(3);
         let second = fleet.join("depot-2", Role::Depot);
@@ -355,7 +355,7 @@ fn a_reply_that_was_made_before_the_first_bundle_was_applied_reports_only_what_t
 
         let out = bundle(&first, Scope::Commits);
         let reply = bundle(if is_restored { &restored } else { &second }, reply_to(&out));
-        assert_eq!(first.apply_bundle(&reply[..]).unwrap().commits_stuck, u64::from(is_restored));
+        assert_eq!(first.apply_bundle(&reply[..]).unwrap().commits_stuck, 1 + u64::from(is_restored));
     }
 }
 

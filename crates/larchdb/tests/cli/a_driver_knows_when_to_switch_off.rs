@@ -215,8 +215,8 @@ fn the_same_is_done_over_http() {
     status_once(&scratch, |it| it["peers"] == json!([]));
     scratch.ok("-C van-1 put a 1");
     let last = |line| client.ok(line).lines().pop().unwrap();
-    let given_up = last("POST /v1/wait?until=delivered&timeout=1");
-    assert_eq!([&given_up["reached"], &given_up["work"]], [&json!(false), &json!("only_here")]);
+    assert_eq!(client.call("POST /v1/wait?until=delivered&timeout=1").is(504).json()["error"], "not_reached");
+    assert_eq!(client.ok("GET /v1/status").json()["work"], "only_here");
     client.ok("POST /v1/resume");
     assert_eq!(last("POST /v1/wait?until=current&timeout=120")["reached"], true);
     assert_eq!(client.ok("GET /v1/status").json()["work"], "in_mainline");

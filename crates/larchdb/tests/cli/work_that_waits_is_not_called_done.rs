@@ -11,6 +11,7 @@ fn a_van_with_no_work_is_told_that_it_cannot_follow_its_depot() {
     let (server, address) = larch.serve("depot");
     larch.ok("backup restored");
     larch.ok("put k office");
+    larch.ok("backup later");
     larch.add_van("van", &address);
     assert_eq!(larch.exits(0, &format!("-C van sync {address}")).1, "");
     drop(server);
@@ -29,7 +30,8 @@ fn until_the_lost_commit_is_written_off() {
     let (server, address) = larch.serve("depot");
     larch.ok("backup restored");
     larch.ok("put k office");
-    // A clone brings the value, but not the commit.
+    larch.ok("backup later");
+    // A clone brings the value, but not a commit that the last backup has.
     larch.add_van("van", &address);
     drop(server);
 
