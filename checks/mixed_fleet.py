@@ -1,9 +1,10 @@
 """Upgrades a serving fleet of an earlier release by the guide, one replica at a time and in a random order.
 
-Crews work and sync on both sides of the gap throughout. Links across it must be refused, and bundles carry
-the old side's work forward. If the release has them, there are also attachments, held work and a device,
-which is upgraded last. One old depot is never upgraded: it is wiped after its last bundle. At the end every
-replica must have one mainline, with every acknowledged write in it. Exits with 1 if one does not.
+Crews work and sync on both sides of the gap throughout. Links across it must be refused, and upgraded copies
+of old depots carry the old side's work forward. If the release has them, there are also attachments, held and
+rejected work, and a device, which is upgraded last. The last old depot has a draft, and is wiped as soon as
+its last sync allows. At the end every replica must have one mainline, with every acknowledged write in it.
+Exits with 1 if one does not.
 """
 
 import json
@@ -81,6 +82,10 @@ class MixedFleet:
         self.run(LAST_OLD_DEPOT, "policy", "--hold-member", HELD_VAN)
         for depot in DEPOTS:
             self.sync(depot, LAST_OLD_DEPOT)
+        self.run(HELD_VAN, "put", "rejected/key", "a slip")
+        self.sync(HELD_VAN, LAST_OLD_DEPOT)
+        self.run(LAST_OLD_DEPOT, "reject", self.run(LAST_OLD_DEPOT, "held")[0]["commit"])
+        self.sync(HELD_VAN, LAST_OLD_DEPOT)
         self.run(HELD_VAN, "put", HELD_KEY, "held")
         self.sync(HELD_VAN, LAST_OLD_DEPOT)
         shutil.rmtree(self.old.home / HELD_VAN)
@@ -105,11 +110,8 @@ class MixedFleet:
                 self.run(writer, "put", key, writer)
                 self.sides.setdefault(key, set()).add(writer)
         self.run(name, "backup", self.old.home / f"backup-of-{name}")
-        if name in DEPOTS:
-            self.run(name, "bundle", "create", self.request_of(name), "--commits")
         self.release[name] = self.new
         is_from_format_1 = self.old.format_of(name) == 1
-        self.run(name, "status")
         if is_from_format_1 and name in DEPOTS:
             self.run(name, "members", "--confirm")
         self.serve_all()
@@ -143,30 +145,38 @@ class MixedFleet:
             self.drafts[name] = value
         elif roll < 0.8 and self.release[name] is self.old:
             self.carry(name, self.rng.choice([it for it in DEPOTS if it != name]))
+        elif roll < 0.85 and self.release[DEPOTS[0]] is self.new:
+            self.carry(LAST_OLD_DEPOT, DEPOTS[0])
         else:
             peers = [*(NAMES if name in VANS else DEPOTS), LAST_OLD_DEPOT]
             self.sync(name, self.rng.choice([it for it in peers if it != name]))
-
-    def request_of(self, depot: str) -> Path:
-        return self.old.home / f"request-of-{depot}"
 
     def merged_at(self, depot: str) -> set[str]:
         return {it["commit"] for it in self.run(depot, "log", "main", "-n", 100_000)}
 
     def carry(self, maker: str, depot: str) -> None:
-        bundle = self.old.home / f"bundle-{self.tally['actions']}"
         is_across = self.release[depot] is not self.release[maker]
-        is_forward_bundle = is_across and maker not in VANS
-        merged = self.merged_at(maker) if is_forward_bundle else set()
-        scope = ["--reply-to", self.request_of(depot)] if is_forward_bundle else ["--commits"]
-        self.run(maker, "bundle", "create", bundle, *scope)
-        self.run(depot, "bundle", "apply", bundle, *["--except-local"] * is_forward_bundle)
+        if is_across and maker not in VANS:
+            self.carry_forward(maker, depot)
+            return
+        bundle = self.old.home / f"bundle-{self.tally['actions']}"
+        self.run(maker, "bundle", "create", bundle, "--commits")
+        self.run(depot, "bundle", "apply", bundle)
         self.tally["bundles across the gap"] += is_across
-        if is_forward_bundle:
-            self.run(depot, "integrate")
-            left_behind = merged - self.merged_at(depot)
-            assert not left_behind, f"{maker}'s bundle did not bring {left_behind} to {depot}"
-            self.tally["depots' bundles checked"] += 1
+
+    def carry_forward(self, old_depot: str, depot: str) -> None:
+        """Step 3 of the guide."""
+        merged = self.merged_at(old_depot)
+        self.run(old_depot, "backup", self.old.home / "forward")
+        self.new.run("forward", "members", "--confirm")
+        self.new.run("forward", "sync", self.servers[depot][1], "--except-local")
+        shutil.rmtree(self.old.home / "forward")
+        for record in self.old.home.glob("forward-*"):
+            record.unlink()
+        self.run(depot, "integrate")
+        left_behind = merged - self.merged_at(depot)
+        assert not left_behind, f"the copy of {old_depot} did not bring {left_behind} to {depot}"
+        self.tally["copies of old depots"] += 1
 
     def sync(self, name: str, peer: str) -> None:
         command = self.release[name].command(name, "sync", self.servers[peer][1])
@@ -179,9 +189,19 @@ class MixedFleet:
             self.tally["syncs"] += 1
 
     def wipe_the_last_old_depot(self) -> None:
+        """Step 4 of the guide. The draft must keep the disk until it is merged."""
         self.stop(LAST_OLD_DEPOT)
-        self.tally["actions"] += 1
-        self.carry(LAST_OLD_DEPOT, DEPOTS[0])
+        self.run(LAST_OLD_DEPOT, "branch", "draft")
+        self.run(LAST_OLD_DEPOT, "-b", "draft", "put", "draft/last", "rezoned")
+        self.new.run(LAST_OLD_DEPOT, "members", "--confirm")
+        last_sync = self.new.command(LAST_OLD_DEPOT, "sync", self.servers[DEPOTS[0]][1])
+        codes: list[int] = []
+        while 0 not in codes:
+            assert len(codes) < ROUNDS_TO_SETTLE, f"the last syncs exited with {codes}"
+            if len(codes) == 1:
+                self.new.run(LAST_OLD_DEPOT, "merge", "draft")
+            codes.append(subprocess.run(last_sync, capture_output=True, env=ENVIRONMENT).returncode)
+        self.values["draft/last"] = "rezoned"
         shutil.rmtree(self.old.home / LAST_OLD_DEPOT)
         self.run(DEPOTS[0], "revoke", LAST_OLD_DEPOT)
 
