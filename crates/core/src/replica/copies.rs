@@ -122,7 +122,13 @@ impl Replica {
     /// Refuses a read that would have to write to a backup, since no update would then take that.
     #[doc(hidden)]
     pub fn require_no_backup(&self, refusal: impl FnOnce() -> Error) -> Result<()> {
-        if is_backup(&self.session()?)? { Err(refusal()) } else { Ok(()) }
+        if self.is_backup()? { Err(refusal()) } else { Ok(()) }
+    }
+
+    /// Whether this is a backup that nothing has written to.
+    #[doc(hidden)]
+    pub fn is_backup(&self) -> Result<bool> {
+        is_backup(&self.session()?)
     }
 
     /// [`notice_copy`](Replica::notice_copy), once for each opening, if a quick look gives cause. Only writers call

@@ -3,6 +3,9 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larch_store::MemoryDisk;
@@ -290,4 +293,46 @@ fn a_van_with_little_room_takes_a_copy_that_fits() {
     commit_edit(&home(&fleet.depot), Edit::put("office", "work"));
     fleet.sync(&van);
     assert_eq!(van.status().unwrap().missing_copies, Default::default());
+}
+
+#[test]
+fn a_depot_with_history_to_come_gets_a_devices_commits_before_its_wait_ends() {
+    let fleet = Fleet::with_keys(10);
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    let survey = commit_edit(&home(&tablet), Edit::put(key(1), "surveyed"));
+    fleet.sync(&tablet);
+    let mut batch = larch_store::Batch::default();
+    larch_core::replica::commits::Commits::discard(&mut batch, survey);
+    fleet.depot.session().unwrap().commit(batch).unwrap();
+    fleet.depot.list_arrears_afresh().unwrap();
+    let _serving = serve(&tablet, &[&fleet.served.address]);
+    wait(&tablet).unwrap();
+    fleet.depot.show(&survey.to_string()).unwrap();
+}
+
+#[test]
+fn a_file_of_a_deleted_branch_is_sent_when_that_is_merged_a_month_later() {
+    let (fleet, days) = (Fleet::with_keys(1), Arc::new(AtomicU64::new(0)));
+    let (passed, now) = (days.clone(), larchdb::Environment::default().clock);
+    let clock = Arc::new(move || now() + passed.load(Relaxed) * 24 * 3600);
+    let van = fleet.van_in("van", larchdb::Environment { clock, ..Default::default() });
+    van.attachments().set_cache_limit(0).unwrap();
+    let trial = van.create_branch("trial", "main").unwrap();
+    let (photo, _) = trial.attach("fence", &b"a fence"[..]).unwrap();
+    let commit = trial.commit("").unwrap().unwrap();
+    van.delete_branch("trial").unwrap();
+    days.store(35, Relaxed);
+    van.attachments().tidy().unwrap();
+    van.attachments().set_cache_limit(0).unwrap();
+    home(&van).merge(&commit.to_string()).unwrap();
+    round(&van, &fleet.depot);
+    assert!(has(&fleet.depot, &photo));
+}
+
+#[test]
+fn checking_a_sound_backup_against_a_depot_leaves_it_a_backup() {
+    let fleet = Fleet::with_keys(1);
+    let (other, backup) = (fleet.join("depot-2", Role::Depot), back_up(&fleet));
+    assert!(backup.repair(&serve(&other, &[]).address).unwrap().damaged.is_empty());
+    fleet.depot.update_backup(backup.dir()).unwrap();
 }

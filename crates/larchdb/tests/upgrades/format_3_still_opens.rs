@@ -145,3 +145,30 @@ fn the_stored_index_finds_what_a_scan_would() {
     let found = depot.find(&main_of(&depot), query, KeyRange::ALL).unwrap();
     assert_eq!(found.matches().map(|it| it.unwrap().key).collect_vec(), ["21", "24"]);
 }
+
+#[test]
+fn an_old_depots_bundle_says_what_it_has_left_out() {
+    for (name, lacking) in
+        [("lacks-a-commit", "commits that it has merged"), ("lacks-a-file", "1 of the attachments")]
+    {
+        let (dir, stored) = (tempfile::tempdir().unwrap(), fixture("../left-out-by-old-depots").join(name));
+        copy_dir(&stored, &dir.path().join(name));
+        let depot = Replica::open(dir.path().join(name)).unwrap();
+        depot.confirm_members().unwrap();
+        let applied = depot.apply_bundle(File::open(stored.with_extension("bundle")).unwrap());
+        assert!(
+            matches!(applied, Err(larchdb::Error::BundleLacks { what, .. }) if what.starts_with(lacking))
+        );
+    }
+}
+
+#[test]
+fn copying_an_earlier_releases_backup_leaves_it_as_it_was() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&fixture("backup"), &dir.path().join("backup"));
+    let backup = Replica::open(dir.path().join("backup")).unwrap();
+    let before = backup.store().sequence().unwrap();
+    assert!(backup.verify().unwrap().attachments.sound.count > 0);
+    backup.back_up(dir.path().join("copy")).unwrap();
+    assert_eq!(backup.store().sequence().unwrap(), before);
+}

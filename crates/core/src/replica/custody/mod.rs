@@ -10,6 +10,7 @@ mod mirrors;
 mod missing;
 mod sizes;
 mod sought;
+mod stakes;
 mod taking;
 
 pub use self::holdings::{Holdings, Tally, note_dropped, note_stored};

@@ -17,6 +17,8 @@ use super::message::{MOST_HOPS, PAGE, Standing};
 use crate::sync::Node;
 use crate::{AttachmentCount, Attachments, Error, ErrorKind, Result, VerifiedAttachments};
 
+const ASKS_NO_PEER: &str = "asks no peer until it is restored and has synced";
+
 /// Other readers may push one out of a small cache before it is opened.
 const MOST_TRIES: usize = 3;
 
@@ -125,7 +127,7 @@ impl Attachments<'_> {
             };
             self.0.require_no_backup(|| Error::Unavailable {
                 id,
-                reason: "a backup asks no peer until it is restored and has synced".into(),
+                reason: format!("a backup {ASKS_NO_PEER}"),
             })?;
             let sought = Vec::from_iter(left.iter().map(|&it| Sought { id: it.id, reference: Some(it) }));
             let errand = async |node: Node, link| node.fetch_attachments(link, &sought, &on_bytes).await;
@@ -144,6 +146,9 @@ impl Attachments<'_> {
     pub fn find_absent(self, address: Option<&str>) -> Result<Vec<(bytes::Bytes, Reference)>> {
         let mut absent = self.not_kept_here()?;
         let Some(address) = address.filter(|_| !absent.is_empty()) else { return Ok(absent) };
+        self.0.require_no_backup(|| {
+            Error::Invalid(format!("a backup {ASKS_NO_PEER}; check the depot that it was made from"))
+        })?;
         let pages =
             Vec::from_iter(absent.chunks(PAGE).map(|page| page.iter().map(|it| it.1.id).collect_vec()));
         let errand = async |node: Node, link| {

@@ -163,6 +163,13 @@ impl Replica {
 
     /// Mends damaged nodes and attachments from the replica that serves at `address`, and reports what is still damaged.
     pub fn repair(&self, address: &str) -> Result<Verified> {
+        // A link writes to a backup, and no update would then take it.
+        if self.is_backup().unwrap_or(false) {
+            let found = self.verify()?;
+            if found.damaged.is_empty() && found.lost_commits == 0 && found.attachments.damaged.is_empty() {
+                return Ok(found);
+            }
+        }
         let verified = self.call_on(address, Arc::new(drop), async |node, link| node.repair(link).await)?;
         if verified.attachments.damaged.is_empty() {
             return Ok(verified);
