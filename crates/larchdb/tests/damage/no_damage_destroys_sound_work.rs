@@ -446,7 +446,9 @@ fn saves_that_outlive_a_salvage_replace_nothing() {
     let van = open(&disks.van);
     home(&van).put(key(0), "typo").unwrap();
     let (log, end, _) = frames(&disks.van).pop().unwrap();
-    home(&van).put(key(0), "surveyed").unwrap();
+    // The first save of a process has no copy in the log's mirror, which salvage would bring back.
+    drop(van);
+    home(&open(&disks.van)).put(key(0), "surveyed").unwrap();
     let disk = disks.van.copy();
     disk.open(&log, Access::Write).unwrap().set_len(end + 9).unwrap();
     let (depot, (van, has_lost)) = (open(&disks.depot), open_or_salvage(&disk));
