@@ -65,3 +65,35 @@ fn a_van_sends_its_later_attachment_and_remembers_a_later_purge() {
     fleet.sync(&van);
     assert!(fleet.depot.attachments().is_here(&photo).unwrap());
 }
+
+/// The van's first save is committed before the lost part if `is_committed`, and has merged by the end of the log.
+fn correct_a_merged_save_after_a_salvage(is_committed: bool) {
+    let fleet = Fleet::with_keys(3000);
+    let (van, note) = (fleet.van("van-1"), noise(1, 300));
+    home(&van).put(key(1), "merged").unwrap();
+    if is_committed {
+        home(&van).commit("").unwrap();
+    }
+    van.tag(LOST, "main").unwrap();
+    home(&fleet.depot).put(key(2500), note.clone()).unwrap();
+    fleet.sync(&van);
+    home(&van).put(key(3), "unsent").unwrap();
+
+    let van = salvaged(van, &[LOST.as_bytes(), &note[100..130]]);
+    home(&fleet.depot).put(key(1), "corrected").unwrap();
+    (0..2).for_each(|_| drop(van.sync(&fleet.served.address)));
+    let merged = states(&main_of(&fleet.depot));
+    assert!(merged[key(3).as_bytes()].contains(&Some("unsent".into())));
+    assert_eq!(merged[key(1).as_bytes()], [Some("corrected".into())], "a side has come back");
+}
+
+#[test]
+fn a_commit_that_had_merged_is_not_sent_again() {
+    correct_a_merged_save_after_a_salvage(true);
+}
+
+#[test]
+#[should_panic(expected = "a side has come back")]
+fn nor_is_a_save_that_was_committed_only_after_the_lost_part() {
+    correct_a_merged_save_after_a_salvage(false);
+}

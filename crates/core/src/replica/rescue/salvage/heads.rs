@@ -161,12 +161,19 @@ impl Replica {
         let before = base.filter(|_| !is_on_same_mainline).unwrap_or(shown);
         let saves = Change { before: later.sealed, after: later.working };
         let mut changes = ancestry.changes;
+        // A branch commits its saves before it moves on, and only commits that the new mainline lacks stay pending. What has
+        // merged comes back with that mainline, and saving it again would set it against any correction since.
+        let has_moved_on = ancestry.is_listed && later.mainline != edit.head.mainline;
+        let has_merged = |id: CommitId| -> Result<bool> {
+            let is_merged = unless_damaged(later.mainline.ledger.has_merged(&session, id))?;
+            Ok(has_moved_on && is_merged.unwrap_or(!ancestry.ids.contains(&id)))
+        };
         // The later head never had what the crew has done since the damage, so it has put none of that back.
         for (id, change) in earlier.ids.iter().zip(earlier.changes) {
             let summary = COMMITS.get(&session, id)?.map(|held| held.commit.summary);
             let is_of_this_life =
                 summary.filter(|it| it.author == self.name()).map(|it| it.life) == Some(life(&session)?);
-            changes.extend((is_untouched || !is_of_this_life).then_some(change));
+            changes.extend(((is_untouched || !is_of_this_life) && !has_merged(*id)?).then_some(change));
         }
         changes.push(saves);
         // Others' work is in that mainline, which a depot has. So only the crew's own keys come back, if they are known.
@@ -175,7 +182,7 @@ impl Replica {
             with_keys_of(
                 &session,
                 shown,
-                changes.iter().copied().chain(is_untouched.then_some(earlier_saves)),
+                changes.iter().copied().chain((is_untouched && !has_moved_on).then_some(earlier_saves)),
                 later.working,
             )
         };
