@@ -4,7 +4,7 @@
 //! was never longer. So each sync also notes its position in `acknowledged`. Whatever that says was once durable,
 //! and it is itself synced before any commit is confirmed, unless the log has that commit [twice](super::mirror).
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -88,23 +88,48 @@ fn head_stamp(directory: &Directory) -> Result<u64> {
     Ok(xxh3_64(&postcard::to_stdvec(&(inode, born, disk.last_change(&head)?))?))
 }
 
-/// The file `acknowledged`. The store works without it, so no failure to write it is one of the caller's.
-pub(super) struct Acknowledged(Option<Arc<dyn DiskFile>>);
+/// The file `acknowledged`. A store opens without it.
+pub(super) struct Acknowledged {
+    directory: Directory,
+    file: OnceLock<Arc<dyn DiskFile>>,
+}
 
 impl Acknowledged {
     pub fn open(directory: &Directory) -> Acknowledged {
-        let create = || directory.open(ACKNOWLEDGED, Access::Create).inspect(|_| _ = directory.sync_root());
-        Acknowledged(directory.open(ACKNOWLEDGED, Access::Write).or_else(|_| create()).ok())
+        let acknowledged = Acknowledged { directory: directory.clone(), file: OnceLock::new() };
+        // The first commit that needs it tries again, and reports why it cannot.
+        _ = acknowledged.file();
+        acknowledged
     }
 
-    /// A commit that has rotted looks just like one that a power cut tore. Only a later write can tell them apart.
-    pub fn note_durably(&self, durable: Position) {
-        self.note(durable);
-        _ = self.0.as_ref().map(|file| file.sync());
+    fn file(&self) -> Result<&dyn DiskFile> {
+        if let Some(file) = self.file.get() {
+            return Ok(&**file);
+        }
+        let directory = &self.directory;
+        let create =
+            || directory.open(ACKNOWLEDGED, Access::Create).and_then(|it| directory.sync_root().map(|()| it));
+        let file = directory.open(ACKNOWLEDGED, Access::Write).or_else(|_| create())?;
+        Ok(&**self.file.get_or_init(|| file))
     }
 
+    /// A commit that has rotted looks just like one that a power cut tore. Only a later write can tell them apart, so no
+    /// commit is confirmed without one. The exception is a disk with no room for the file, which could not be freed otherwise.
+    pub fn note_durably(&self, durable: Position) -> Result<()> {
+        let write = || {
+            let file = self.file()?;
+            file.write_at(&encode(FORMAT_2, &durable)?, 0)?;
+            Ok::<_, Error>(file.sync()?)
+        };
+        match write() {
+            Err(Error::Full) => Ok(()),
+            written => written,
+        }
+    }
+
+    /// For commits that the log has twice, and so need no such witness.
     pub fn note(&self, durable: Position) {
-        if let (Some(file), Ok(bytes)) = (&self.0, encode(FORMAT_2, &durable)) {
+        if let (Some(file), Ok(bytes)) = (self.file.get(), encode(FORMAT_2, &durable)) {
             let _ = file.write_at(&bytes, 0);
         }
     }

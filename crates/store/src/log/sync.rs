@@ -86,7 +86,7 @@ impl Log {
         sync(&*file)?;
         match slot {
             Some(_) => self.acknowledged.note(end),
-            None => self.acknowledged.note_durably(end),
+            None => self.acknowledged.note_durably(end)?,
         }
         self.shared.advance(Word::Durable, end)?;
         self.shared.set(Word::Syncing, 0)?;

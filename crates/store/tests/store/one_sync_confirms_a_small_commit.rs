@@ -274,3 +274,22 @@ fn any_one_operation_fails_or_kills_and_a_survivor_goes_on() {
         }
     });
 }
+
+#[test]
+fn no_failed_write_leaves_a_confirmed_commit_without_a_witness() {
+    for (operation, seed) in (0..16).flat_map(|operation| (0..8).map(move |seed| (operation, seed))) {
+        let disk = MemoryDisk::new();
+        let store = Store::create_with(Arc::new(disk.clone()), Path::new(DIR), SIZES).unwrap();
+        assert_eq!(run(&store, 0, 2), 2);
+        let start = log_and_its_length(&disk).1;
+        disk.fail_after(operation);
+        let confirmed = run(&store, 2, 3);
+        let (log, end) = log_and_its_length(&disk);
+        disk.heal();
+        disk.crash(seed);
+        write_over(&disk, &log, &vec![0; end - start], start);
+        if let Ok(store) = open(&disk) {
+            assert!(store.sequence().unwrap() >= confirmed, "operation {operation}");
+        }
+    }
+}
