@@ -73,10 +73,14 @@ pub fn name_version(headers: &mut HeaderMap, version: &Snapshot) {
     set(headers, HeaderName::from_static("larch-root"), version.root());
     set(headers, STAMP, version.stamp());
     set(headers, HeaderName::from_static("larch-origin"), version.origin());
+    mark_if_partial(headers, version);
+    set_tag(headers, version_tag(version));
+}
+
+pub fn mark_if_partial(headers: &mut HeaderMap, version: &Snapshot) {
     if version.coverage().is_some() {
         set(headers, HeaderName::from_static("larch-partial"), true);
     }
-    set_tag(headers, version_tag(version));
 }
 
 pub fn mark_provisional(headers: &mut HeaderMap) {

@@ -76,3 +76,17 @@ fn an_invitation_limits_a_member() {
     scratch.fails(6, "-C acme scope add 107-", "only some ranges");
     scratch.fails(6, "-C acme put 106-1 new", "only to read");
 }
+
+#[test]
+fn a_diff_names_only_the_ranges_that_both_versions_hold() {
+    let scratch = Scratch::with_depot();
+    scratch.ok("put 107-1 old");
+    let (_server, address) = scratch.serve("depot");
+    scratch.write("invitation", scratch.ok("invite tablet"));
+    scratch.ok(&format!("clone {address} tablet --invite invitation --only 106-"));
+    for line in ["tag monday main", "scope add 107-", &format!("sync {address}")] {
+        scratch.ok(&format!("-C tablet {line}"));
+    }
+    let note = scratch.exits(0, "-C tablet diff monday main").1;
+    assert!(note.contains("partial") && note.contains("106-") && !note.contains("107-"), "{note}");
+}

@@ -17,6 +17,7 @@ pub fn diff(call: &Call, lines: &mut Lines) -> Outcome<()> {
     let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
     let (old, new) = (call.for_paging(old), call.for_paging(new));
     lines.come_from(&new);
+    reply::mark_if_partial(&mut lines.headers, &old);
     reply::set(&mut lines.headers, HeaderName::from_static("larch-old-root"), old.root());
     lines.whole(|out| {
         out.rows(new.guesses()?.marking(old.diff(&new, query.range())).take(query.limit()).map_ok(change_row))

@@ -104,8 +104,16 @@ pub fn diff(context: &mut Context, Diff { old, new, listing }: Diff) -> Result<(
     let (replica, range) = (context.replica()?, listing.range.keys()?);
     let old = old.map(|old| replica.snapshot_of(&old, range.clone())).transpose()?;
     let new = context.snapshot_of(&Revision { revision: new }, range)?;
-    context.out.note_if_partial(&new, &listing.range.keys()?);
     let old = old.map_or_else(|| new.without_unmerged_work(), Ok)?;
+    match (old.coverage(), new.coverage()) {
+        (Some(then), now) if now != Some(then) && listing.range.keys()? == KeyRange::ALL => {
+            let both = now.map_or(then.clone(), |now| now.intersection(then));
+            context
+                .out
+                .note(format_args!("this is partial: it compares only {both}, which both versions hold"));
+        }
+        _ => context.out.note_if_partial(&new, &listing.range.keys()?),
+    }
     let (updates, guesses) = (old.diff(&new, listing.range.keys()?), new.guesses()?);
     listing.print(&mut context.out, |_| Row::new(), guesses.marking(updates)).map(drop)
 }
