@@ -3,8 +3,9 @@
 
 use std::io::Read;
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::Path;
 
-use larch_store::MemoryDisk;
+use larch_store::{Disk, MemoryDisk};
 use larchdb::bundle::{Bundle, Scope};
 use larchdb::files::{ExportOptions, Format};
 use larchdb::{Branch, Edit, Error, KeyRange, Replica, Snapshot};
@@ -41,6 +42,26 @@ fn assert_copies_give_way_to(save: impl Fn(Branch, Edit) -> Result<Snapshot, Err
 #[test]
 fn copies_stop_no_save() {
     assert_copies_give_way_to(|branch, edit| branch.save([edit]));
+}
+
+#[test]
+fn no_more_copies_go_while_the_room_of_the_last_has_not_come_back() {
+    let (fleet, disk) = (Fleet::with_keys(3), MemoryDisk::new());
+    let van = fleet.van_on("van", &disk);
+    for day in 0..12 {
+        home(&van).save([photo(day, 3)]).unwrap();
+        fleet.sync(&van);
+    }
+    van.gc().unwrap();
+    // So a snapshot of the file system keeps them.
+    disk.create_dir_all("/kept".as_ref()).unwrap();
+    for path in disk.files().into_iter().filter(|it| it.parent().unwrap().ends_with("segments")) {
+        disk.hard_link(&path, &Path::new("/kept").join(path.file_name().unwrap())).unwrap();
+    }
+    leave_free(&disk, 1);
+    assert!(home(&van).save([photo(12, 6)]).unwrap_err().is_full_disk());
+    let given_up = van.status().unwrap().missing_copies.given_up;
+    assert!(given_up < 10, "{given_up}");
 }
 
 #[test]

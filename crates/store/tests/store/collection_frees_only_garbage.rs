@@ -184,3 +184,25 @@ fn versions_that_share_most_of_a_large_tree_are_each_kept_whole() {
     assert_eq!(store.verify().unwrap(), before);
     assert_eq!(load(&store, "version/40").unwrap().len(), 300_000);
 }
+
+#[test]
+fn an_idle_reader_lets_go_of_the_files_that_a_collection_has_removed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, path) = (|| std::sync::Arc::new(larch_store::OsDisk), dir.path().join("store"));
+    let store = larch_store::Store::create_with(disk(), &path, TINY).unwrap();
+    save(&store, "head", &entries(0..3000, 0)).unwrap();
+    store.collect().unwrap();
+    let idle = larch_store::Store::open_with(disk(), &path, TINY).unwrap();
+    assert_eq!(load(&idle, "head").unwrap().len(), 3000);
+    save(&store, "head", &entries(0..3000, 1)).unwrap();
+    assert!(store.collect().unwrap().freed_bytes > 0);
+
+    let removed_yet_open = || {
+        let open =
+            std::fs::read_dir("/proc/self/fd").unwrap().filter_map(|it| it.ok()?.path().read_link().ok());
+        open.filter(|it| it.starts_with(&path) && !it.exists()).count()
+    };
+    // It keeps only the log that it had reached.
+    let mut looks = (0..6000).map(|_| std::thread::sleep(std::time::Duration::from_millis(10)));
+    assert!(looks.any(|()| removed_yet_open() <= 1), "{} files", removed_yet_open());
+}

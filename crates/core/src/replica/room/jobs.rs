@@ -6,7 +6,7 @@ use larch_store::{Batch, OnProgress};
 use larch_tree::Edit;
 
 use super::policy::{give_way, is_any_to_spare, make_way_for_new};
-use super::space::{AMPLE, OVERHEAD};
+use super::space::{AMPLE, OVERHEAD, Space};
 use super::{DiskBudget, Need, Reservation};
 use crate::Result;
 use crate::replica::{Lock, commit_if_any};
@@ -212,7 +212,11 @@ impl DiskBudget<'_> {
             if need != Need::NOTHING {
                 self.wait_for_readers()?;
             }
+            let before = self.space()?;
             freed += self.0.store().collect_observed(on_progress)?.freed_bytes;
+            if !self.wait_for_room_since(before)? {
+                return Ok(freed);
+            }
         }
     }
 
@@ -254,6 +258,19 @@ impl DiskBudget<'_> {
             ROOM_DUE.remove(&mut batch, &());
         }
         commit_if_any(&self.0.session()?, batch).map(|()| free < due)
+    }
+
+    /// False if the disk does not get back what the store has shrunk by, as when a snapshot of the file system keeps its files.
+    fn wait_for_room_since(self, before: Space) -> Result<bool> {
+        for _ in 0..LOOKS_AT_READERS {
+            let now = self.space()?;
+            let shrunk = before.stored.saturating_sub(now.stored);
+            if shrunk < SMALL_JOB || now.free >= before.free + shrunk / 2 {
+                return Ok(true);
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+        Ok(false)
     }
 
     /// False if some session that is open now stays so.
