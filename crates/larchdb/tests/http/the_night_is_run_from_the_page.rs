@@ -37,8 +37,11 @@ struct Form {
 
 impl Form {
     fn on(client: &Client, path: &str, button: &str) -> Form {
-        let page = client.ok(&format!("GET {path}")).text();
-        let form = between(&page, "<form", "</form>")
+        Form::in_page(&client.ok(&format!("GET {path}")).text(), button)
+    }
+
+    fn in_page(page: &str, button: &str) -> Form {
+        let form = between(page, "<form", "</form>")
             .into_iter()
             .find(|it| it.contains(&format!(">{button}")))
             .unwrap();
@@ -463,6 +466,49 @@ fn held_work_is_shown_and_decided_unless_more_has_come() {
         &["Accepted", "No work is held"],
     );
     assert_eq!(main_of(&fleet.depot).len(), 999);
+}
+
+#[test]
+fn a_refused_rejection_keeps_what_was_typed() {
+    let fleet = Fleet::with_keys(2000);
+    let van = fleet.van("van");
+    home(&van).save((0..1500).map(|it| Edit::delete(key(it)))).unwrap();
+    fleet.sync(&van);
+    let served = page_of(&fleet.depot);
+    let operator = browser(&served, Token::full);
+    let path = format!("/held?commit={}", fleet.depot.review().holds().unwrap()[0].commit);
+    let (mut form, prefix) = (Form::on(&operator, &path, "Reject"), key(0)[..key(0).len() - 2].to_owned());
+    form.body = form.body.replace("message=", "message=Why").replace("prefix=", &format!("prefix={prefix}"));
+    home(&van).put("note", "later").unwrap();
+    fleet.sync(&van);
+    let mistyped = Form { body: form.body.replace("saves=", "saves=x"), action: form.action.clone() };
+    assert_has(&mistyped.send(&operator, &AS_A_BROWSER).text(), &["value=\"x\"", "value=\"Why\""]);
+
+    let page = form.send(&operator, &AS_A_BROWSER).text();
+    assert_has(&page, &["Nothing was changed", "value=\"Why\""]);
+    assert_has(&Form::in_page(&page, "Reject").press(&operator), &["Rejected 100 edits"]);
+}
+
+#[test]
+fn what_a_rejection_has_spared_is_shown_before_it_is_accepted() {
+    let fleet = Fleet::with_keys(3000);
+    let van = fleet.van("van");
+    home(&van).put(key(5), "surveyed").unwrap();
+    home(&van).save((1500..3000).map(|it| Edit::delete(key(it)))).unwrap();
+    home(&van).save((0..1200).map(|it| Edit::delete(key(it)))).unwrap();
+    fleet.sync(&van);
+    let served = page_of(&fleet.depot);
+    let operator = browser(&served, Token::full);
+    let path = format!("/held?commit={}", fleet.depot.review().holds().unwrap()[0].commit);
+    let mut form = Form::on(&operator, &path, "Reject");
+    form.body = form.body.replace("saves=", "saves=2");
+    assert_has(&form.press(&operator), &["Rejected 1,200 edits", "– 1 1,500 Review"]);
+
+    let page = words_of(&operator.ok(&format!("GET {path}")).text());
+    assert_has(&page, &["Keys – 1 1,500", &format!("{} changed", key(5)), "surveyed"]);
+    Form::on(&operator, &path, "Accept").press(&operator);
+    let main = main_of(&fleet.depot);
+    assert_eq!((main.len(), text(&main, &key(5)).unwrap()), (1500, "surveyed".into()));
 }
 
 #[test]

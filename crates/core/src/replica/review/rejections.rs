@@ -230,16 +230,22 @@ pub struct Divided {
 impl super::Review<'_> {
     /// How many of each held commit's edits have been rejected.
     pub fn rejected_counts(self, holds: &[super::Hold]) -> Result<Vec<FieldCounts>> {
+        Ok(self.counts_whole_and_left(holds)?.into_iter().map(|[whole, left]| whole.minus(left)).collect())
+    }
+
+    /// Each held commit's edits, and those that accepting it would merge. A rejection can uncover a save that is not among the first.
+    #[doc(hidden)]
+    pub fn counts_whole_and_left(self, holds: &[super::Hold]) -> Result<Vec<[FieldCounts; 2]>> {
         let session = self.0.session()?;
         let evidence = &super::Reviewer::new(self.0, &session)?.evidence;
         let found: Vec<_> =
             holds.iter().map(|it| crate::tables::COMMITS.get(&session, &it.commit)).try_collect()?;
         let all = super::rejections_over(evidence, &found.iter().flatten().cloned().collect_vec())?;
-        let counts = |held| {
-            let left = RejectedWrites::of(evidence, held, &all).left()?;
-            Ok(left.map_or(FieldCounts::default(), |left| held.commit.summary.counts().minus(left)))
+        let counts = |held: &HeldCommit| {
+            let whole = held.commit.summary.counts();
+            Ok([whole, RejectedWrites::of(evidence, held, &all).left()?.unwrap_or(whole)])
         };
-        found.iter().map(|it| it.as_ref().map_or(Ok(FieldCounts::default()), counts)).collect()
+        found.iter().map(|it| it.as_ref().map_or(Ok(Default::default()), counts)).collect()
     }
 }
 

@@ -17,7 +17,7 @@ use crate::http::query::Query;
 use crate::rows::Change;
 use crate::{
     CommitId, Division, ErrorKind, FieldCounts, Hash, HeldWork, Hold, KeyRange, Rejected, Rejecting, Role,
-    Status, Summary, Update, date_in_utc,
+    Status, Update, date_in_utc,
 };
 
 const TAB: &str = "Held work";
@@ -66,19 +66,19 @@ fn list(call: &Call, status: &Status) -> Outcome<Markup> {
 }
 
 pub fn table(call: &Call, status: &Status, holds: &[Hold]) -> Outcome<Markup> {
-    let rejected = call.replica().review().rejected_counts(holds)?;
+    let counts = call.replica().review().counts_whole_and_left(holds)?;
     let summary =
         |id| status.inbox.binary_search_by_key(&id, |it| it.id).ok().map(|at| &status.inbox[at].summary);
     Ok(html! {
         table.rows {
             thead { tr { th { "Member" } th { "Why" } th { "Saved" } th.number { "Added" } th.number { "Changed" } th.number { "Deleted" } th {} } }
             tbody {
-                @for (Hold { commit, author, reason }, rejected) in holds.iter().zip(rejected) {
+                @for (Hold { commit, author, reason }, [_, left]) in holds.iter().zip(counts) {
                     tr {
                         th scope="row" { (author) }
                         td.long { (sentence(&reason.to_string())) }
                         td data-label="Saved" { (summary(*commit).map_or("–".into(), |it| minute(it.time))) }
-                        (members::edits(summary(*commit).map(Summary::counts).unwrap_or_default().minus(rejected)))
+                        (members::edits(left))
                         td.number { @if status.role == Role::Depot { a.button href={ "held?commit=" (commit) } { "Review" } } @else { code { (commit.short()) } } }
                     }
                 }
@@ -236,14 +236,11 @@ pub fn decide(call: &mut Call) -> Outcome {
 fn accept_or_reject(call: &Call, form: Query) -> Outcome<(String, Markup)> {
     let replica = call.replica();
     let commit = replica.review().commit(form.required("commit")?)?;
-    let again = format!("held?commit={commit}");
+    // A form that came back empty would reject more at the next press.
+    let typed = ["commit", "message", "saves", "through", "only", "prefix"];
+    let again = link("held", &typed.map(|it| (it, form.bytes(it).map_or(&[][..], |it| it))));
     if form.text("choice") == Some("preview") {
-        let typed = ["commit", "message", "saves", "through", "only", "prefix"]
-            .map(|it| (it, form.bytes(it).map_or(&[][..], |it| it)));
-        return Ok((
-            link("held", &typed),
-            forms::done(html! { "This is a preview. Nothing has been rejected." }),
-        ));
+        return Ok((again, forms::done(html! { "This is a preview. Nothing has been rejected." })));
     }
     let status = replica.status()?;
     if seen(&status, commit).is_none_or(|now| form.parsed("seen") != Some(now)) {
