@@ -52,6 +52,9 @@ fn no_more_copies_go_while_the_room_of_the_last_has_not_come_back() {
         home(&van).save([photo(day, 3)]).unwrap();
         fleet.sync(&van);
     }
+    // Deltas and old versions go first.
+    van.set_settings(&larchdb::Settings { version_days: 0, ..van.settings().unwrap() }).unwrap();
+    leave_free(&disk, 2);
     van.gc().unwrap();
     // So a snapshot of the file system keeps them.
     disk.create_dir_all("/kept".as_ref()).unwrap();
@@ -59,9 +62,29 @@ fn no_more_copies_go_while_the_room_of_the_last_has_not_come_back() {
         disk.hard_link(&path, &Path::new("/kept").join(path.file_name().unwrap())).unwrap();
     }
     leave_free(&disk, 1);
-    assert!(home(&van).save([photo(12, 6)]).unwrap_err().is_full_disk());
+    assert!(home(&van).save([photo(12, 9)]).unwrap_err().is_full_disk());
     let given_up = van.status().unwrap().missing_copies.given_up;
     assert!(given_up < 10, "{given_up}");
+}
+
+#[test]
+fn copies_keep_out_no_bundle() {
+    let (fleet, disk) = (Fleet::with_keys(3), MemoryDisk::new());
+    let van = fleet.van_on("van", &disk);
+    for day in 0..10 {
+        home(&van).save([photo(day, 8)]).unwrap();
+        fleet.sync(&van);
+    }
+    van.set_settings(&larchdb::Settings { version_days: 0, ..van.settings().unwrap() }).unwrap();
+    van.gc().unwrap();
+    home(&fleet.depot).save((0..30).map(|it| Edit::put(key(it), noise(100 + it, MIB as usize)))).unwrap();
+    let (mut request, mut reply) = (Vec::new(), Vec::new());
+    van.write_bundle(&Scope::Commits, &mut request).unwrap();
+    let request = Scope::Reply(Box::new(Bundle::read(&request[..]).unwrap()));
+    fleet.depot.write_bundle(&request, &mut reply).unwrap();
+    leave_free(&disk, 1);
+    van.with_room_for_file(reply.len() as u64, || van.apply_bundle(&reply[..])).unwrap();
+    assert_eq!(main_of(&van).root(), main_of(&fleet.depot).root());
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::error::Error as StdError;
 
 use larch_records::error::is_full;
 
+use super::Need;
 use crate::{Error, Replica, Result};
 
 fn is_from_full_disk(error: &(dyn StdError + 'static)) -> bool {
@@ -30,6 +31,28 @@ impl Replica {
                 Err(error)
                     if is_from_full_disk(error.as_ref()) && self.room().has_room_to_repeat(&mut tries) => {}
                 outcome => return outcome,
+            }
+        }
+    }
+
+    /// [`with_room`](Replica::with_room), for a job that reads a file of so many `bytes`. Second copies give way only to a
+    /// need that is known, and that size tells it: the file is sorted or unpacked, and then stored.
+    #[doc(hidden)]
+    pub fn with_room_for_file<T, E: AsRef<dyn StdError>>(
+        &self,
+        bytes: u64,
+        mut job: impl FnMut() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut needs = [2, 4].map(|times| Need::exactly(bytes.saturating_mul(times))).into_iter();
+        loop {
+            let outcome = self.with_room(&mut job);
+            let room = self.room();
+            let has_more_room = outcome.as_ref().is_err_and(|error| is_from_full_disk(error.as_ref()))
+                && needs
+                    .find(|need| room.fits(need.least).is_ok_and(|fits| !fits))
+                    .is_some_and(|need| room.make_room(need).unwrap_or(false));
+            if !has_more_room {
+                return outcome;
             }
         }
     }

@@ -182,8 +182,8 @@ pub fn reading_with_room<T>(
 ) -> Result<T> {
     if path == "-" {
         STANDARD_INPUT.with_room(replica, job)
-    } else if path.is_file() {
-        replica.with_room(job)
+    } else if let Some(file) = path.metadata().ok().filter(|it| it.is_file()) {
+        replica.with_room_for_file(file.len(), job)
     } else {
         replica.with_room_next_time(job)
     }
