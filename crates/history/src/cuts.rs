@@ -38,6 +38,37 @@ impl Cuts {
         self.0.get(&part.id).is_some_and(|all| all.len() == part.spared_by.len())
     }
 
+    /// Has an act count as no write, if its author [undid](super::KeyWrites::is_undone_by) what a decision has withdrawn
+    /// meanwhile. It would otherwise be a second write of the save that stands, and dispute a correction of that.
+    pub fn void_undos(&self, reader: &KeyReader, acts: &mut [Act]) -> Result<()> {
+        let (sight, session) = (reader.sight, reader.sight.session);
+        for (&target, decisions) in &self.0 {
+            let marks = decisions.values().filter(|it| matches!(it, Mark::Omit(..))).cloned().collect_vec();
+            let is_gone =
+                acts.iter().any(|it| it.targets.contains(&target) && !decisions.contains_key(&it.id));
+            // The target itself need not be among the acts, since a correction may have buried it.
+            let Some(held) = sight.find(target)?.filter(|_| !is_gone) else { continue };
+            let Some(next) = acts.iter().position(|it| it.id > target && it.author == held.author()) else {
+                continue;
+            };
+            let (id, later) = (acts[next].id, sight.commit(acts[next].id)?);
+            let others = acts.iter().filter(|it| it.id != id && it.id != target);
+            let between =
+                others.map(|it| Ok::<_, crate::Error>(sight.saw(id, it.id)? && !sight.saw(target, it.id)?));
+            if acts[next].is_plain()
+                && !self.0.contains_key(&id)
+                && sight.descends_from(&later, target)?
+                && !between.process_results(|mut all| all.contains(&true))?
+                && let Some(writes) = held.writes_to(session, reader.key)?
+                && let Some(undo) = later.writes_to(session, reader.key)?
+                && writes.is_undone_by(&undo, &marks)?
+            {
+                acts[next] = Act::new(&later, None, None);
+            }
+        }
+        Ok(())
+    }
+
     /// `whole` in parts, oldest first. `judge` applies any doubts to one.
     pub fn divide(
         &self,

@@ -42,6 +42,17 @@ impl KeyWrites<'_> {
         self.standing(|save| marks.iter().any(|it| it.withdraws(self.commit, save)))
     }
 
+    /// Whether `later` only takes the key back over the saves that `marks` withdraw, to an earlier save that stands. That
+    /// is how a crew's `undo` of those saves looks, and it says nothing that the marks do not.
+    pub fn is_undone_by(&self, later: &KeyWrites, marks: &[Mark]) -> Result<bool> {
+        let standing = self.standing_despite(marks);
+        Ok((1..self.saves.len()).contains(&standing)
+            && self.mark.is_none()
+            && later.mark.is_none()
+            && later.old == self.new
+            && later.new == self.state_after(standing)?)
+    }
+
     /// Whether the key's save at that position deleted it.
     pub fn is_deletion(&self, at: usize) -> Result<bool> {
         Ok(self.state_after(at + 1)?.value().is_none() && self.state_after(at)?.value().is_some())

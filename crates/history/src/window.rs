@@ -140,6 +140,7 @@ impl<'a> Window<'a> {
         };
         self.note_sight_of_footed(&mut acts)?;
         restate_wrong_guesses(self.sight, start, &mut acts)?;
+        self.cuts.void_undos(self.reader, &mut acts)?;
         let divided =
             acts.into_iter().map(|act| self.cuts.divide(self.reader, act, |part| self.judged(part)));
         let mut acts: Vec<_> = divided.flatten_ok().try_collect()?;

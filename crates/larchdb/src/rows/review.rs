@@ -71,6 +71,9 @@ pub fn rejected_row(it: &Rejected) -> Row {
 pub fn reverted_row(it: &Reverted, branch: &str) -> Row {
     let row = Row::new().texts("reverted", &it.commits).with("withdrawn", it.keys);
     let row = row.texts("kept_withdrawals", &it.kept_withdrawals).texts("dated_outside", &it.dated_outside);
-    let row = row.with("earlier_saves", it.earlier_saves).rows("writes", it.writes.iter().map(write_row));
+    let row = row
+        .with("earlier_saves", it.earlier_saves)
+        .with("still_shown", it.still_shown)
+        .rows("writes", it.writes.iter().map(write_row));
     version_row(row.with("branch", branch), &it.branch)
 }

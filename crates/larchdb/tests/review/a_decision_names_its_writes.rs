@@ -231,6 +231,40 @@ fn reverting_a_wipe_by_its_save_keeps_the_mornings_survey() {
 }
 
 #[test]
+fn an_undo_of_a_rejected_wipe_does_not_write_the_earlier_save_again() {
+    for is_undo_first in [false, true] {
+        let (fleet, van, _) = wary_fleet();
+        let second = fleet.join("depot-2", Role::Depot);
+        edit(&van, 1..3, "typo");
+        delete(&van, 0..50);
+        fleet.sync(&van);
+        home(&van).undo().unwrap();
+        reject(&fleet.depot);
+        edit(&fleet.depot, 1..2, "corrected");
+        if is_undo_first {
+            send(&van, &second);
+        }
+        assert!(fleet.sync(&van).held.is_empty());
+        fleet.sync(&second);
+        for replica in [&fleet.depot, &second, &van] {
+            assert_eq!([1, 2].map(|n| sides(replica, n)), [["corrected"], ["typo"]]);
+        }
+    }
+}
+
+#[test]
+fn a_revert_says_when_another_commit_has_the_same_edit() {
+    let fleet = Fleet::with_keys(3);
+    let [van, other] = ["van", "other"].map(|name| fleet.van(name));
+    edit(&van, 0..2, "slip");
+    edit(&other, 1..2, "slip");
+    let id = commit(&van);
+    [&van, &other].into_iter().for_each(|it| drop(fleet.sync(it)));
+    let reverted = home(&fleet.depot).revert_some(&of_commit(id)).unwrap();
+    assert_eq!((reverted.keys, reverted.still_shown), (2, 1));
+}
+
+#[test]
 fn a_pick_overwrites_no_later_correction() {
     for (reverted, is_on_van) in [(range(1..2), false), (KeyRange::ALL, false), (KeyRange::ALL, true)] {
         let (fleet, van, _) = wary_fleet();

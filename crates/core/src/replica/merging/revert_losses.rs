@@ -1,11 +1,13 @@
 //! The saves that a revert takes, which its commits' changes do not show.
 
 use itertools::Itertools;
-use larch_history::{CommitId, HeldCommit, Mark, SaveSpan, SavedWrite};
+use larch_history::{Change, CommitId, HeldCommit, Mark, SaveSpan, SavedWrite};
 use larch_tree::{KeyRange, Tree};
 
 use crate::replica::HeadEdit;
 use crate::{Error, Result};
+
+const KEYS_PER_LOOK: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Losses {
@@ -57,4 +59,24 @@ impl Losses {
             self.earlier_saves
         )))
     }
+}
+
+/// At how many keys the revert that made that `change` leaves the very value that its `marks` withdraw. Some other commit
+/// has then written it too, as when a device saved its edits again.
+pub(super) fn still_shown(edit: &HeadEdit, marks: Tree, change: Change) -> Result<u64> {
+    let (session, mut count) = (&edit.session, 0);
+    for batch in &marks.range(session, KeyRange::ALL).chunks(KEYS_PER_LOOK) {
+        let (keys, marks): (Vec<_>, Vec<_>) = batch.try_collect()?;
+        for (key, mark, _) in
+            itertools::izip!(&keys, marks, change.touches(session, &keys)?).filter(|it| !it.2)
+        {
+            let Mark::Withdraw(targets) = Mark::read(&mark) else { continue };
+            let Some(last) = targets.last().map(|&id| edit.retained(id)).transpose()? else { continue };
+            let is_a_write = last.change.touches(session, std::slice::from_ref(key))? == [true];
+            count += u64::from(
+                is_a_write && last.change.after.state(session, key)? == change.after.state(session, key)?,
+            );
+        }
+    }
+    Ok(count)
 }

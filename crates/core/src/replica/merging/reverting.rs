@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_history::{CommitId, HeldCommit, Purpose, SaveSpan, SavedWrite, Selection, Summary};
+use larch_history::{Change, CommitId, HeldCommit, Purpose, SaveSpan, SavedWrite, Selection, Summary};
 use larch_tree::KeyRange;
 
-use super::revert_losses::Losses;
+use super::revert_losses::{Losses, still_shown};
 use crate::replica::dates::arrivals::Order;
 use crate::replica::{Branch, HeadEdit, Snapshot, current};
 use crate::{Error, Result};
@@ -69,6 +69,8 @@ pub struct Reverted {
     pub dated_outside: Vec<CommitId>,
     /// At how many of the keys an earlier save of a commit goes too, whose value that commit had replaced.
     pub earlier_saves: u64,
+    /// How many keys still show what was withdrawn, since another commit wrote the same. A dry run does not count them.
+    pub still_shown: u64,
     /// Each write that goes, by key, if [`Reverting::list_writes`] asked for them.
     pub writes: Vec<SavedWrite>,
     /// The branch afterwards.
@@ -160,12 +162,14 @@ impl Branch {
             losses.require_no_earlier_saves(&edit, id)?;
         }
         let Losses { earlier_saves, writes, .. } = losses;
-        let branch = if which.dry_run {
+        let (branch, still_shown) = if which.dry_run {
             drop(edit);
-            self.snapshot()?
+            (self.snapshot()?, 0)
         } else {
+            let (before, [marks, _]) = (edit.head.working, plan.standing());
             edit.carry_out(plan, Purpose::RevertsSome(work).into())?;
-            self.integrated(edit.finish()?)?
+            let still_shown = still_shown(&edit, marks, Change { before, after: edit.head.working })?;
+            (self.integrated(edit.finish()?)?, still_shown)
         };
         Ok(Reverted {
             commits: Vec::from_iter(commits),
@@ -173,6 +177,7 @@ impl Branch {
             kept_withdrawals,
             dated_outside,
             earlier_saves,
+            still_shown,
             writes,
             branch,
         })

@@ -186,6 +186,18 @@ impl Evidence<'_> {
         Ok(false)
     }
 
+    /// Whether the write only undoes its author's saves that `marks` have rejected, which merging takes for no write.
+    pub fn undoes_rejected(&self, held: &HeldCommit, key: &[u8], marks: &[Mark]) -> Result<bool> {
+        let (session, targets) = (self.sight.session, marks.iter().flat_map(Mark::targets));
+        let Some(&last) = targets.filter(|id| id.height < held.id.height).max() else { return Ok(false) };
+        let Some(target) = self.sight.find(last)?.filter(|it| it.author() == held.author()) else {
+            return Ok(false);
+        };
+        let both = target.writes_to(session, key)?.zip(held.writes_to(session, key)?);
+        let is_uncut = marks.iter().all(|it| !it.targets().contains(&held.id));
+        Ok(is_uncut && both.map_or(Ok(false), |(writes, undo)| writes.is_undone_by(&undo, marks))?)
+    }
+
     /// Whether the commit's last save to the key also wrote its lineage.
     fn supersedes(&self, held: &HeldCommit, key: &[u8]) -> Result<bool> {
         let (session, Ok(name)) = (self.sight.session, str::from_utf8(key)) else { return Ok(false) };

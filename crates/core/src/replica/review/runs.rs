@@ -109,7 +109,9 @@ impl Evidence<'_> {
         let marks = self.marks_in_force(unheard, &write.key)?;
         let Divided { left: write, is_all_gone, gone } = self.divided(held, write, &marks)?;
         let follows = !is_all_gone && self.follows_rejected(held, &write, unheard)?;
-        let is_void = is_all_gone || !follows && write.is_idle();
+        let is_an_undo = follows && write.mark.is_none() && self.undoes_rejected(held, &write.key, &marks)?;
+        let follows = follows && !is_an_undo;
+        let is_void = is_all_gone || is_an_undo || !follows && write.is_idle();
         let doubt = match follows {
             true => Some(HoldReason::FollowsRejected),
             false if is_void => None,

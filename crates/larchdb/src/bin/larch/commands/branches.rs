@@ -138,6 +138,12 @@ fn revert_some(context: &mut Context, branch: &Branch, which: &Reverting) -> Res
     };
     let lines = || [text()].into_iter().chain(super::review::write_lines(&done.writes)).join("\n");
     context.out.emit(|| show::reverted_row(&done, branch.name()), lines)?;
+    if done.still_shown > 0 {
+        context.out.note(format_args!(
+            "another commit made the same edit to {}, so that stays; `larch history KEY` names the commit to revert too",
+            show::count(done.still_shown, "key")
+        ));
+    }
     if done.earlier_saves > 0 {
         context.out.note(format_args!(
             "at {}, that includes an earlier save whose value the same commit replaced; --saves or --deletions spares those",
