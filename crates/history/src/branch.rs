@@ -11,7 +11,8 @@ use super::change::Measured;
 use super::conflict_entry::Unloaded;
 use super::purpose::ShortId;
 use super::rules::{
-    CurrentSides, KeysHeld, LastingDoubts, OwnBases, SettledSides, SoundRecords, Successions, WholeLots,
+    CurrentSides, DeletedFromAFile, KeysHeld, LastingDoubts, OwnBases, SettledSides, SoundRecords,
+    Successions, WholeLots,
 };
 use super::saves::{CarriesSaves, Saves};
 use super::settle::{Act, may_be_object};
@@ -149,7 +150,7 @@ impl BranchHead {
             writes_off,
             certificate: identity.certificate.clone(),
             summary: Summary { edits: counts.edits.max(marks.len()), tally: Some(counts.tally), ..summary },
-            rules: if gives_a_base(session, change, marks)? { rules.with(&OwnBases) } else { rules },
+            rules: with_rules_of_bases(rules, session, change, marks)?,
             marks: Commit::root_of_marks(marks),
         };
         let (id, signature, arrived) = (commit.id(), commit.sign(identity), commit.summary.sealed());
@@ -206,17 +207,26 @@ impl BranchHead {
     }
 }
 
-/// Whether a commit needs [`OwnBases`]. Older depots hold it back if it does.
-fn gives_a_base(nodes: &dyn Nodes, Change { before, after }: Change, marks: Tree) -> Result<bool> {
+/// Adds [`OwnBases`] and [`DeletedFromAFile`] if a commit needs them.
+fn with_rules_of_bases(
+    mut rules: Rules,
+    nodes: &dyn Nodes,
+    Change { before, after }: Change,
+    marks: Tree,
+) -> Result<Rules> {
     for difference in before.conflicts.diff(nodes, after.conflicts, KeyRange::ALL) {
         let Difference { key, old: None, new: Some(entry) } = difference? else { continue };
         let (old, mark) = (before.state(nodes, &key)?, Mark::of(nodes, marks, &key)?);
         let act = Act::draft("", Some(Update { key, old, new: after.conflict(nodes, &entry)? }), mark);
-        if (Act { may_give_a_base: true, ..act }).own_base().is_some() {
-            return Ok(true);
+        let act = Act { may_give_a_base: true, may_dispute_a_move: true, ..act };
+        if act.own_base().is_some() {
+            rules = rules.with(&OwnBases);
+        }
+        if act.disputes_a_move() {
+            return Ok(rules.with(&DeletedFromAFile));
         }
     }
-    Ok(false)
+    Ok(rules)
 }
 
 /// Whether a commit needs [`SettledSides`]: it ends a conflict, and something near the newest side is written off.

@@ -29,6 +29,7 @@ const KNOWN: &[Known] = &[
     known::<MovedLand>(),
     known::<super::NamedSaves>(),
     known::<WholeLots>(),
+    known::<DeletedFromAFile>(),
     known::<TypedGeometries>(),
 ];
 
@@ -168,6 +169,15 @@ pub struct WholeLots;
 
 impl Rule for WholeLots {
     const TAG: u32 = 18;
+}
+
+/// Rule 20, for a commit in which a file's deletion meets a lot that has left its key. It can only add that lot as a side,
+/// but its author wants the other. So the two sides change authors.
+#[derive(Serialize, Deserialize)]
+pub struct DeletedFromAFile;
+
+impl Rule for DeletedFromAFile {
+    const TAG: u32 = 20;
 }
 
 /// Rule 21, which every commit that merges by field names: an object with `type` and `coordinates` is a geometry only if

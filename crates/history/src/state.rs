@@ -201,6 +201,17 @@ impl State {
         }
     }
 
+    /// A conflict between a deletion and one value, with each side credited to the other's authors.
+    #[doc(hidden)]
+    pub fn with_authors_exchanged(self) -> State {
+        let State::Conflict(conflict) = self else { return self };
+        let (mut sides, base) = PlainSides::from(conflict);
+        if let [deletion @ Side { value: None, .. }, other] = &mut sides[..] {
+            std::mem::swap(&mut deletion.authors, &mut other.authors);
+        }
+        State::Conflict((sides, base).into())
+    }
+
     /// This state with other bytes for its values and its base.
     pub(crate) fn map_values(self, mut map: impl FnMut(Bytes) -> Bytes) -> State {
         match self {

@@ -57,10 +57,12 @@ impl WorkingCopy {
                 }
             }
         }
-        let is_tracked = pragma(file, "schema_version")? == about.schema_version;
+        let writing = self.writing(&table.name)?;
+        // SQLite's backup starts the count again, so it can be equal by chance.
+        let is_tracked = pragma(file, "schema_version")? == about.schema_version
+            && writing.after(about.writing) != Writing::Replaced;
         let touched = if is_tracked { Bases(file).touched()? } else { Vec::new() };
         let saved = Bases(file).saved_in(about.generation)?;
-        let writing = self.writing(&table.name)?;
         Ok(Edits {
             file: about.name(),
             other_names: about.other_names.clone(),

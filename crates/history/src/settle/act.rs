@@ -7,8 +7,8 @@ use super::fields::{Sameness, is_too_wide, may_be_object};
 use super::{LandMove, LotRole};
 use crate::forks::Doubt;
 use crate::rules::{
-    CurrentSides, EqualValues, LastingDoubts, OwnBases, SettledSides, SoundRecords, TypedGeometries,
-    UndisputedFields,
+    CurrentSides, DeletedFromAFile, EqualValues, LastingDoubts, OwnBases, SettledSides, SoundRecords,
+    TypedGeometries, UndisputedFields,
 };
 use crate::{CommitId, HeldCommit, Mark, Side, State, Update};
 
@@ -57,6 +57,8 @@ pub struct Act {
     pub checks_geometry_types: bool,
     /// Whether it names [`OwnBases`].
     pub may_give_a_base: bool,
+    /// Whether it names [`DeletedFromAFile`].
+    pub may_dispute_a_move: bool,
     /// Whether it resolves a conflict, and names [`SettledSides`].
     pub settles_lost_work: bool,
     pub land_move: Option<LandMove>,
@@ -98,6 +100,7 @@ impl Act {
         act.keeps_undisputed_fields = held.commit.rules.has::<UndisputedFields>();
         act.checks_geometry_types = held.commit.rules.has::<TypedGeometries>();
         act.may_give_a_base = held.commit.rules.has::<OwnBases>();
+        act.may_dispute_a_move = held.commit.rules.has::<DeletedFromAFile>();
         act.settles_lost_work = act.old.is_conflict() && held.commit.rules.has::<SettledSides>();
         if held.commit.rules.has::<EqualValues>() {
             act.sameness = Sameness::ByValue;
@@ -149,6 +152,7 @@ impl Act {
             keeps_undisputed_fields: false,
             checks_geometry_types: false,
             may_give_a_base: false,
+            may_dispute_a_move: false,
             settles_lost_work: false,
             land_move: None,
             lot: LotRole::default(),
@@ -190,6 +194,13 @@ impl Act {
         let (State::Settled(found), State::Conflict(sides)) = (&self.old, &self.new) else { return None };
         let is_new = self.adds_sides() && sides.iter().all(|side| side.commits.is_empty());
         sides.base().filter(|base| self.may_give_a_base && is_new && *base != found).cloned()
+    }
+
+    /// Whether it sets the record that it was made from against that record's absence.
+    pub fn disputes_a_move(&self) -> bool {
+        self.may_dispute_a_move
+            && self.old == State::Settled(None)
+            && self.own_base().is_some_and(|base| self.new.holds(&base))
     }
 
     /// The same act to the rules, without the sides that it merely kept. Each join records the whole conflict, so

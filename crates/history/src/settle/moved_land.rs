@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_formats::fit::OUTLINES;
 
 use super::fields::{members, name_of_value};
 use super::replacing::Judge;
@@ -20,10 +21,6 @@ pub enum LandMove {
     /// It deletes the key, and records under `lineage` where the land has gone.
     HandsOn { lineage: Bytes },
 }
-
-/// The members that say where a record lies. Merges depend on this list, so it never changes.
-const OUTLINES: [&str; 8] =
-    ["geometry", "geom", "the_geom", "wkt", "wkb", "wkb_geometry", "shape", "outline"];
 
 fn outline(value: &Option<Bytes>) -> Vec<Bytes> {
     let all = value.as_ref().and_then(members).into_iter().flatten();

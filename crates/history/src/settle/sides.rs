@@ -91,6 +91,11 @@ pub fn verdict(
     {
         state = State::from_sides(sides);
     }
+    let disputes_a_move =
+        |&claim: &usize| case.claims[claim].act.is_some_and(|act| case.acts[act].disputes_a_move());
+    if !joined.is_empty() && joined.iter().all(disputes_a_move) {
+        state = state.with_authors_exchanged();
+    }
     let acts = deciding.union(&joined).filter(|_| state.is_conflict()).map(|&claim| case.claims[claim].act);
     Ok(Verdict {
         writers: acts.clone().flatten().map(|act| case.acts[act].id).collect(),

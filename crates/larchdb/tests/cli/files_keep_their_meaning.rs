@@ -214,3 +214,12 @@ fn a_table_has_a_column_for_every_field_and_the_outline() {
     assert_eq!(larch.json("import out.csv --key n")[0]["changed"], 1);
     assert_eq!(larch.ok("get a").trim(), point("", &awkward.replace("Wen", "Omar"), "71.5,2"));
 }
+
+#[test]
+fn an_export_to_standard_output_by_its_path_is_added_to_what_was_there() {
+    let larch = Scratch::with_depot();
+    larch.ok("put gate open");
+    larch.write("all", "earlier\n");
+    assert!(larch.shell("larch -C depot export -o /dev/stdout >> all").status.success());
+    assert_eq!(larch.text("all"), format!("earlier\n{}\n", larch.ok("export").trim_end()));
+}

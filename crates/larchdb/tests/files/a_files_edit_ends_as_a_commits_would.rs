@@ -131,6 +131,12 @@ fn a_deletion_conflicts_with_a_renumbering() {
             [None, Some(lot_at("a", 1, has_outlines).into())],
             "{way:?} {has_outlines} {syncs_first}"
         );
+        let State::Conflict(sides) = state_of_a(&fleet) else { unreachable!() };
+        assert_eq!(
+            [&sides[0].authors, &sides[1].authors],
+            [&["van-1"], &["depot-1"]],
+            "{way:?} {syncs_first}"
+        );
     }
 }
 

@@ -83,3 +83,16 @@ fn a_devices_export_deletes_no_key_that_it_never_held() {
         assert_eq!(home(&fleet.depot).import_with(file, &options, || Ok(())).unwrap().saved.len(), 4);
     }
 }
+
+#[test]
+fn a_rewritten_layer_hides_no_edit_whatever_its_count_of_changes_to_tables() {
+    let (_dir, work) = six_lots();
+    let [count] = &work.texts("SELECT CAST(schema_version AS TEXT) FROM pragma_schema_version")[..] else {
+        panic!()
+    };
+    work.sql("DROP TRIGGER larch_insert; DROP TRIGGER larch_update; DROP TRIGGER larch_delete");
+    assert_eq!(
+        work.set("a", "owner", "Omar").sql(&format!("PRAGMA schema_version = {count}")).checkin().changed,
+        1
+    );
+}

@@ -15,7 +15,7 @@ use crate::replica::{Branch, HeadEdit, Policy, Snapshot};
 pub enum Effect {
     Replaces,
     /// It joins them, unless it is among them. One that opens a conflict may give the value that it was made from,
-    /// which is then the base.
+    /// which is then the base. Joining that very value to an absent key means that it should go.
     Joins(Option<Option<Bytes>>),
     /// It was made from an older value, and writes only the fields in which it differs from `unedited`. That is the
     /// key's value, less any of these edits that other work has made too.
@@ -99,7 +99,9 @@ impl HeadEdit<'_> {
                 let found = before.state(nodes, &key)?;
                 let (value, base) = (sameness.as_spelt_in(&found, &value), made_from.or(found.base()));
                 restated.note(&key, &value)?;
-                return Ok((key, found.joined(&value, self.replica.name()).with_base(base)));
+                let disputes_a_move = found == State::Settled(None) && base.as_ref() == Some(&value);
+                let joined = found.joined(&value, self.replica.name()).with_base(base);
+                return Ok((key, if disputes_a_move { joined.with_authors_exchanged() } else { joined }));
             }
             restated.note(&key, &value)?;
             if let Effect::EditsFields { unedited } = effect {

@@ -15,7 +15,7 @@ use larchdb::{
     Snapshot,
 };
 
-use super::files::write_whole;
+use super::files::{is_standard_output, write_whole};
 use crate::context::Context;
 use crate::exit::{failure, invalid};
 use crate::named::Named;
@@ -101,7 +101,9 @@ pub fn attachment(context: &mut Context, it: Attachment) -> Result<()> {
         })?;
         Ok(out.flush()?)
     };
-    let Some(path) = it.output.filter(|path| path != "-") else { return copy(context.out.raw()) };
+    let Some(path) = it.output.filter(|path| !is_standard_output(path)) else {
+        return copy(context.out.raw());
+    };
     let write =
         || write_whole(&path, |file| copy(&mut BufWriter::with_capacity(1 << 20, Named::new(file, &path))));
     let is_damage =
