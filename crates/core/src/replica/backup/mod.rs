@@ -14,7 +14,7 @@ use larch_store::{Batch, Guard, Session, Store};
 use self::marks::Mark;
 use self::rereading::Rereading;
 use super::Replica;
-use super::copies::{becoming_a_backup, is_backup, is_backup_of_life};
+use super::copies::{becoming_a_backup, is_backup_of_life};
 use crate::{Error, Result, tables};
 
 crate::tables::own_tables!();
@@ -171,8 +171,8 @@ impl Replica {
 
     /// A replica that cannot be written to must still be backed up.
     fn prepare_for_backup(&self) -> Result<()> {
-        // It was prepared when it was made, and a write would upgrade it if an earlier release made it.
-        if is_backup(&self.session()?)? {
+        // An earlier release's backup was prepared when it was made, and a write would upgrade it.
+        if super::migration::is_earlier_backup(self.store())? {
             return Ok(());
         }
         self.take_back_edits_if_able()?;
