@@ -169,7 +169,7 @@ class MixedFleet:
         merged = self.merged_at(old_depot)
         self.run(old_depot, "backup", self.old.home / "forward")
         self.new.run("forward", "members", "--confirm")
-        self.new.run("forward", "sync", self.servers[depot][1], "--except-local")
+        self.new.run("forward", "sync", self.servers[depot][1], "--from-copy")
         shutil.rmtree(self.old.home / "forward")
         for record in self.old.home.glob("forward-*"):
             record.unlink()

@@ -336,3 +336,20 @@ fn checking_a_sound_backup_against_a_depot_leaves_it_a_backup() {
     assert!(backup.repair(&serve(&other, &[]).address).unwrap().damaged.is_empty());
     fleet.depot.update_backup(backup.dir()).unwrap();
 }
+
+#[test]
+fn a_passing_copy_gives_its_depots_work_and_counts_as_no_copy_of_the_peers() {
+    let fleet = Fleet::with_keys(1);
+    let old = fleet.join("old", Role::Depot);
+    let (theirs, ours) = (attach(&old, "old side", 1), attach(&fleet.depot, "new side", 2));
+    let commit = commit_edit(&home(&fleet.depot), Edit::put("new", "work"));
+    let copy = old.back_up(fleet.dir.path().join("copy")).unwrap();
+    for _ in 0..2 {
+        assert!(copy.sync_from_copy(&fleet.served.address, Arc::new(drop)).unwrap().unconfirmed.is_empty());
+    }
+    assert!(has(&fleet.depot, &theirs) && !has(&copy, &ours) && status(&fleet.depot).on_one_depot.count == 1);
+    let session = fleet.depot.session().unwrap();
+    let on_two =
+        larch_core::replica::on_two_depots(&session, &fleet.depot.roster(&session).unwrap()).unwrap();
+    assert!(!on_two.has_merged(&session, commit).unwrap());
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, stream};
 use larch_attachments::Id;
@@ -37,7 +38,10 @@ impl Porter<'_> {
         if is_depot && peer.profile.attachments == AttachmentStock::Owes {
             Call::Give.to::<()>(peer).await?;
         }
-        if are_depots && peer.profile.attachments != AttachmentStock::Empty {
+        if are_depots
+            && peer.profile.attachments != AttachmentStock::Empty
+            && !self.0.is_passing_copy.load(Relaxed)
+        {
             self.take_owed(peer).await?;
         }
         Ok(left)

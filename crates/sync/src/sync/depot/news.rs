@@ -22,7 +22,7 @@ impl Depot {
         telling.fresh_starts();
         telling.news.intents = self.untold_intents(telling.peer, telling.told);
         telling.heir_lapses();
-        let lacks = telling.view.lacks_history;
+        let lacks = telling.view.lacks_history || self.is_passing_copy.load(Relaxed);
         telling.news.lacks_history =
             (std::mem::replace(&mut telling.told.lacks_history, lacks) != lacks).then_some(lacks);
         telling.offer_all();

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larch_core::replica::Locked;
@@ -39,8 +40,13 @@ impl Default for Borrowings {
 }
 
 impl Replica {
-    pub(in crate::sync) fn sync_despite_disk(&self, address: &str, observer: &Observer) -> Result<Synced> {
-        let outcome = self.sync_what_is_on_the_branch(address, observer);
+    pub(in crate::sync) fn sync_despite_disk(
+        &self,
+        address: &str,
+        observer: &Observer,
+        is_passing_copy: bool,
+    ) -> Result<Synced> {
+        let outcome = self.sync_what_is_on_the_branch(address, observer, is_passing_copy);
         let is_delivered = outcome.as_ref().err().is_none_or(Error::is_full_disk);
         if !is_delivered || !self.has_readable_edits_aside(&self.session()?)? {
             return outcome;
@@ -51,13 +57,19 @@ impl Replica {
                     then sync again";
                 Err(Error::Io(io::Error::new(ErrorKind::StorageFull, advice)))
             }
-            taken => taken.and_then(|()| self.sync_what_is_on_the_branch(address, observer)),
+            taken => taken.and_then(|()| self.sync_what_is_on_the_branch(address, observer, is_passing_copy)),
         }
     }
 
-    fn sync_what_is_on_the_branch(&self, address: &str, observer: &Observer) -> Result<Synced> {
+    fn sync_what_is_on_the_branch(
+        &self,
+        address: &str,
+        observer: &Observer,
+        is_passing_copy: bool,
+    ) -> Result<Synced> {
         let call = || {
             self.call_on(address, observer.clone(), async |node, link| {
+                node.is_passing_copy.store(is_passing_copy, Relaxed);
                 node.blame_own_disk(node.exchange(link).await)
             })
         };

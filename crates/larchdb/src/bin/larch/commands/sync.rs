@@ -65,9 +65,13 @@ pub struct Exchange {
     /// Between depots, on one that will not be retired: succeed although local branches or tags are only here
     #[arg(long)]
     except_local: bool,
+    /// On an upgraded copy of an old depot, which you will then delete: give the peer its work, and count as no copy of the peer's
+    #[arg(long)]
+    // Off by default, since a real depot must take its share of the attachments. See journal/an-upgrade-uses-ordinary-syncs.md.
+    from_copy: bool,
 }
 
-pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange) -> Result<()> {
+pub fn sync(context: &mut Context, Exchange { address, except_local, from_copy }: Exchange) -> Result<()> {
     let replica = context.replica()?;
     // A replica too damaged to give its status may still be able to send its work.
     let comparisons = || replica.status().ok().and_then(|status| status.tree_comparisons);
@@ -85,7 +89,10 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
         is_same_mainline,
         traffic,
         unconfirmed,
-    } = replica.sync_observed(&address, showing_progress("Syncing"))?;
+    } = match from_copy {
+        true => replica.sync_from_copy(&address, showing_progress("Syncing"))?,
+        false => replica.sync_observed(&address, showing_progress("Syncing"))?,
+    };
     let is_depot = |it: &larchdb::Member| it.name == peer && it.role == Role::Depot;
     let are_depots = replica.role() == Role::Depot && replica.members()?.iter().any(is_depot);
     let row =
@@ -140,7 +147,7 @@ pub fn sync(context: &mut Context, Exchange { address, except_local }: Exchange)
         ).into());
     }
     if are_depots {
-        if except_local { unconfirmed.except_local() } else { unconfirmed }.require_none()?;
+        if except_local || from_copy { unconfirmed.except_local() } else { unconfirmed }.require_none()?;
     }
     match super::attachments::undelivered_line(&attachments) {
         Some(line) if attachments.obstacle.is_some() => return Err(Waiting(line).into()),

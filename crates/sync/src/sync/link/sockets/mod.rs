@@ -157,7 +157,19 @@ impl Replica {
 
     /// [`sync`](Replica::sync), telling `observer` of its progress.
     pub fn sync_observed(&self, address: &str, observer: Observer) -> Result<Synced> {
-        let synced = self.sync_despite_disk(address, &observer)?;
+        let synced = self.sync_despite_disk(address, &observer, false)?;
+        self.attachments().require_volume().map(|()| synced)
+    }
+
+    /// The same, on a copy of a depot that will be deleted afterwards, as during an upgrade. The peer takes all that the
+    /// copy has, and does not count on its original to have any of the peer's own work.
+    pub fn sync_from_copy(&self, address: &str, observer: Observer) -> Result<Synced> {
+        if !self.is_depot() {
+            return Err(Error::Invalid(
+                "only a depot's work is carried by a copy, and this is no depot".into(),
+            ));
+        }
+        let synced = self.sync_despite_disk(address, &observer, true)?;
         self.attachments().require_volume().map(|()| synced)
     }
 
