@@ -23,6 +23,8 @@ pub enum Lock<'a> {
     Clone,
     /// Held by a server or a sync, which then decides when downloads give way to a full disk. Nothing waits for it.
     Downloads,
+    /// Held while a reader fetches that attachment, which then stays in the cache. Nothing waits for it.
+    Reader(larch_attachments::Id),
     /// Held by the one transaction that may wait for a second branch. Nothing waits for it.
     WaitingTransaction,
     /// A transaction runs the caller's code under this, and that code may call anything.
@@ -107,6 +109,7 @@ impl Lock<'_> {
     fn name(self) -> String {
         match self {
             Lock::Branch(branch) => format!("branch/{branch}"),
+            Lock::Reader(id) => format!("reader/{id}"),
             other => format!("{other:?}").to_lowercase(),
         }
     }

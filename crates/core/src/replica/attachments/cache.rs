@@ -7,6 +7,7 @@ use itertools::Itertools;
 use larch_attachments::{Id, Reference};
 
 use super::{AttachmentCount, Attachments, Holding, Place, Source, Summary, Volume};
+use crate::replica::locks::{Lock, Locked};
 use crate::tables::CACHED_ATTACHMENTS;
 use crate::{Error, Result};
 
@@ -97,11 +98,19 @@ impl Attachments<'_> {
                     register.update(id, |_| ())?;
                     continue;
                 }
-                freed += holding.bytes;
-                register.remove(id)?;
+                if let Some(_unread) = self.keep_for_reader(id)? {
+                    freed += holding.bytes;
+                    register.remove(id)?;
+                }
             }
             Ok(())
         })
+    }
+
+    /// Keeps a file from being dropped until the lock is. `None` if somebody else has that lock.
+    #[doc(hidden)]
+    pub fn keep_for_reader(self, id: Id) -> Result<Option<Locked>> {
+        Lock::Reader(id).try_take(self.0.store())
     }
 
     /// Gives up so many bytes of the cache to the store, if the two share a disk.

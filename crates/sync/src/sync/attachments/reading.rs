@@ -19,8 +19,8 @@ use crate::{AttachmentCount, Attachments, Error, ErrorKind, Result, VerifiedAtta
 
 const ASKS_NO_PEER: &str = "asks no peer until it is restored and has synced";
 
-/// Other readers may push one out of a small cache before it is opened.
-const MOST_TRIES: usize = 3;
+/// A file that another reader is fetching may leave the cache once that reader has opened it.
+const MOST_TRIES: usize = 8;
 
 /// What [`Attachments::fetch`] did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,14 +36,27 @@ pub struct FetchedAttachments {
 impl Attachments<'_> {
     /// Opens an attachment, and first [fetches](Attachments::fetch) it if it is not here.
     pub fn open(self, reference: &Reference, from: Option<&str>) -> Result<Reader> {
-        for _ in 0..MOST_TRIES {
-            if let Some(reader) = self.open_if_here(reference)? {
-                return Ok(reader);
-            }
-            self.fetch(&[*reference], from)?;
+        if let Some(reader) = self.open_if_here(reference)? {
+            return Ok(reader);
         }
-        let reason = "it was fetched, but did not stay in the cache".into();
-        self.open_if_here(reference)?.ok_or(Error::Unavailable { id: reference.id, reason })
+        let mut tries = 0;
+        loop {
+            let kept = self.keep_for_reader(reference.id)?;
+            tries += 1;
+            let is_last = kept.is_some() || tries == MOST_TRIES;
+            let fetched = self.fetch(&[*reference], from).and_then(|_| self.open_if_here(reference));
+            drop(kept);
+            match fetched {
+                // The cache may have outgrown its limit while readers held its files.
+                Ok(Some(reader)) => return self.0.despite_full_disk(|| self.trim_cache()).map(|()| reader),
+                Ok(None) if is_last => {
+                    let reason = "it was fetched, but did not stay in the cache".into();
+                    return Err(Error::Unavailable { id: reference.id, reason });
+                }
+                Err(error) if is_last => return Err(error),
+                Ok(None) | Err(_) => {}
+            }
+        }
     }
 
     /// Brings attachments into the cache, `from` the replica that serves at that address. With no address it uses the
