@@ -10,4 +10,6 @@
 
 We considered recording only decisions that restrict. A restore would then bring back each hold that had been released. The price of recording all is that a trial `policy` in the depot's own place counts for real, as a trial `revoke` does.
 
+A second independent test found another price (D2371). A trial `policy` in another directory marks the real record as out of date, so a later real restore needs `members --confirm`. We kept that: the copy may be the real depot, and a second restore from the same backup would otherwise lose its holds.
+
 **Test.** `a_restored_depot_holds_what_it_held`. The tests of lost policies in `a_revoked_depots_word_waits.rs` now restore on a new disk, since on the same disk nothing is lost.

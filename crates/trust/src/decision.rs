@@ -23,7 +23,7 @@ pub enum Kind {
     MergingPolicy,
     /// Whether one commit is held.
     Hold,
-    /// That the invitations for a name with no key are cancelled.
+    /// When the invitations for a name with no key were cancelled.
     Invitations,
 }
 

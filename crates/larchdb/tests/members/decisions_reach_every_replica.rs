@@ -14,6 +14,12 @@ fn hold(depot: &Replica, name: &str) {
     depot.review().set_policy(PolicyChange { hold: vec![name.into()], ..Default::default() }).unwrap();
 }
 
+fn with_clock_moved(replica: &Replica, seconds: i64) -> Replica {
+    let real = larchdb::Environment::default();
+    let clock = std::sync::Arc::new(move || (real.clock)().saturating_add_signed(seconds));
+    Replica::open_in(larchdb::Environment { clock, ..Default::default() }, replica.dir()).unwrap()
+}
+
 fn is_purged<T>(outcome: larchdb::Result<T>) -> bool {
     matches!(outcome, Err(Error::Purged { .. }))
 }
@@ -135,7 +141,7 @@ fn cancelling_a_names_invitations_cancels_another_depots_too() {
         };
         let stranger = has_joined.then(|| join().unwrap());
         second.invite("van", Role::Van).unwrap();
-        second.revoke("van").unwrap();
+        with_clock_moved(&second, 60).revoke("van").unwrap();
         fleet.sync(&second);
         let refused =
             stranger.map_or_else(|| join().map(drop), |it| it.sync(&fleet.served.address).map(drop));
@@ -154,11 +160,14 @@ fn a_trial_of_a_backup_tells_the_fleet_nothing_when_it_reads_from_a_depot() {
     let trial = fleet.depot.back_up(fleet.dir.path().join("trial")).unwrap();
     trial.revoke("van").unwrap();
     trial.attachments().purge(&photo).unwrap();
+    let other = attach(&second, "other", 2);
+    commit_edit(&home(&trial), Edit::put("lot", "trial"));
     let served = serve(&second, &[]);
     trial.history_from(&served.address, key(0)).unwrap();
+    read(&trial, &other, Some(&served.address)).unwrap();
     trial.repair(&served.address).unwrap();
     van.sync(&served.address).unwrap();
-    assert!(has(&second, &photo));
+    assert!(has(&second, &photo) && text(&main_of(&second), "lot").is_none());
 }
 
 #[test]
@@ -173,4 +182,30 @@ fn a_new_key_answers_for_a_deleted_branchs_work() {
     home(&van).merge(&commit.to_string()).unwrap();
     fleet.sync(&van);
     assert_eq!(text(&main_of(&fleet.depot), "lot").as_deref(), Some("meadow"));
+}
+
+#[test]
+fn an_invitation_from_after_a_cancellation_stays_good() {
+    let fleet = Fleet::with_keys(1);
+    let second = fleet.join("depot-2", Role::Depot);
+    second.invite("van", Role::Van).unwrap();
+    with_clock_moved(&second, -60).revoke("van").unwrap();
+    let van = fleet.van("van");
+    fleet.sync(&second);
+    fleet.sync(&van);
+    assert!(members::out(&fleet.depot).is_empty());
+}
+
+#[test]
+fn a_barred_commit_that_an_operator_accepts_elsewhere_brings_no_warning() {
+    let fleet = Fleet::with_keys(1);
+    let (van, second) = (fleet.van("van"), fleet.join("depot-2", Role::Depot));
+    fleet.depot.revoke("van").unwrap();
+    fleet.sync(&second);
+    let commit = commit_edit(&home(&van), Edit::put("lot", "honest"));
+    second.apply_bundle(&bundle(&van, Scope::Commits)[..]).unwrap_err();
+    second.accept(&[commit]).unwrap();
+    fleet.sync(&second);
+    eventually("it merged", || text(&main_of(&fleet.depot), "lot").is_some());
+    assert!(!fleet.depot.membership().unwrap().warnings.iter().any(|it| it.contains(&commit.short())));
 }

@@ -95,6 +95,7 @@ impl Gate<'_> {
         }
         let is_kept_out = |&id: &CommitId| Ok((!gate.commits.state(id)?.is_admitted()).then_some(id));
         let barred = commits.iter().map(is_kept_out).flatten_ok().collect::<Result<Vec<_>>>()?;
+        SignedHold::sign_unbarred(depot, &barred)?;
         // A barred rejection must be back in the inbox before the work that it names is free to merge.
         Gate::accept_on_word_of(depot, gate.own_key, &barred)?;
         approve(depot, &session, commits)?;

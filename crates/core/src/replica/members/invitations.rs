@@ -183,6 +183,21 @@ pub fn lapse_unused(session: &Session, batch: &mut Batch, chosen: impl Fn(&str) 
     Ok(())
 }
 
+/// For a cancellation at that `time` by any depot: voids the name's invitations from until then, and gives the members
+/// that have used earlier ones.
+pub fn cancel(session: &Session, batch: &mut Batch, name: &str, time: u64) -> Result<Vec<Certificate>> {
+    let mut joined = Vec::new();
+    for item in INVITATIONS.all(session) {
+        let (id, invited) = item?;
+        if invited.is_unused_for(name) && invited.made <= time {
+            INVITATIONS.set(batch, &id, &Invited { made: LAPSED, ..invited });
+        } else if invited.name == name && invited.made < time {
+            joined.extend(invited.redeemed);
+        }
+    }
+    Ok(joined)
+}
+
 /// The operator's last word on a name's limits replaces his earlier ones.
 fn forget_unused_with_other_limits(
     session: &Session,

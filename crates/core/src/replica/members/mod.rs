@@ -165,7 +165,7 @@ impl Replica {
             } else if named.is_empty() {
                 let mut decider = Decider::new(identity, roster, (self.environment().random)());
                 let topic = Topic { kind: Kind::Invitations, subject: name_or_key.into() };
-                return decider.add(topic, Audience::Everyone, &()).map(|()| decider.into_facts());
+                return decider.add(topic, Audience::Everyone, &self.now()).map(|()| decider.into_facts());
             }
             let own = identity.certificate.key();
             let others = named.iter().filter(|key| **key != own).filter_map(|key| roster.member(key));
@@ -289,11 +289,7 @@ impl Replica {
         after: &Roster,
     ) -> Result<Vec<Fact>> {
         let revoked = after.in_force_since(before).filter(|it| it.covers_name());
-        let news = after.facts_after(before.fact_count());
-        // A thief's word must not shut out a member.
-        let sound = news.filter(|it| it.signer().is_some_and(|key| !after.is_revoked(&key)));
-        let cancelled = BTreeSet::from_iter(sound.filter_map(cancelled_name));
-        let names = BTreeSet::from_iter(revoked.map(|it| it.who().name()).chain(cancelled.iter().copied()));
+        let names = BTreeSet::from_iter(revoked.map(|it| it.who().name()));
         if !names.is_empty() {
             invitations::lapse_unused(session, batch, |name| names.contains(name))?;
         }
@@ -306,25 +302,27 @@ impl Replica {
             tracing::warn!(name = heir.name(), key = %heir.key(), "revoking a key, since its name was revoked elsewhere");
             Ok(identity.revoke_heir(&heir, cause, if is_late { before } else { after })?)
         };
-        // It has used an invitation of this depot's that another was cancelling.
-        let joined = cancelled.iter().flat_map(|name| before.called(name));
-        let joined =
-            joined.filter(|it| !it.revoked && it.certificate.signer() == own && it.certificate.key() != own);
-        let revoke_joiner = |it: larch_trust::Member| {
-            tracing::warn!(
-                name = it.certificate.name(),
-                "revoking a key, since its invitation was cancelled elsewhere"
-            );
-            Ok(identity.revoke(it.certificate, after, (self.environment().random)())?)
-        };
-        heirs.map(revoke).chain(joined.map(revoke_joiner)).collect()
+        let mut followed: Vec<Fact> = heirs.map(revoke).collect::<Result<_>>()?;
+        // A thief's word must not shut out a member.
+        let news = after.facts_after(before.fact_count());
+        let sound = news.filter(|it| it.signer().is_some_and(|key| !after.is_revoked(&key)));
+        for (name, time) in sound.filter_map(cancellation) {
+            for joiner in invitations::cancel(session, batch, name, time)? {
+                if !after.is_revoked(&joiner.key()) {
+                    tracing::warn!(name, "revoking a key, since its invitation was cancelled elsewhere");
+                    followed.push(identity.revoke(&joiner, after, (self.environment().random)())?);
+                }
+            }
+        }
+        Ok(followed)
     }
 }
 
-fn cancelled_name(fact: &Fact) -> Option<&str> {
+/// The name whose invitations `fact` cancels, and when that was done.
+fn cancellation(fact: &Fact) -> Option<(&str, u64)> {
     let Fact::Decided(decision) = fact else { return None };
-    let Topic { kind, subject } = decision.topic();
-    str::from_utf8(subject).ok().filter(|_| *kind == Kind::Invitations)
+    let Topic { kind: Kind::Invitations, subject } = decision.topic() else { return None };
+    Some((str::from_utf8(subject).ok()?, larch_records::encoding::decode(decision.value()?).ok()?))
 }
 
 /// Adds those of `facts` that are new to `roster` and to `batch`, along with the policies that are then in force.

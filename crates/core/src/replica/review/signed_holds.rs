@@ -40,6 +40,8 @@ pub enum SignedHold {
     Accepted,
     /// A depot has merged it that had not heard of its hold, or of its author's revocation.
     Overtaken,
+    /// An operator has let it past its author's revocation, which is no review of it.
+    Unbarred,
 }
 
 impl SignedHold {
@@ -50,7 +52,8 @@ impl SignedHold {
     /// A doubted decision can only hold.
     fn about(roster: &Roster, commit: CommitId) -> Vec<SignedHold> {
         let counts = |(hold, weight): &(SignedHold, Weight)| {
-            *weight == Weight::Sound || !matches!(hold, SignedHold::Released | SignedHold::Accepted)
+            *weight == Weight::Sound
+                || !matches!(hold, SignedHold::Released | SignedHold::Accepted | SignedHold::Unbarred)
         };
         open_values(roster, &SignedHold::topic(commit))
             .into_iter()
@@ -77,11 +80,17 @@ impl SignedHold {
         SignedHold::add_all(depot, &new)
     }
 
+    /// Tells the depot that revoked the author of `commits` that an operator has seen them.
+    pub fn sign_unbarred(depot: &Replica, commits: &[CommitId]) -> Result<()> {
+        SignedHold::add_all(depot, &commits.iter().map(|id| (*id, SignedHold::Unbarred)).collect_vec())
+    }
+
     /// Records that `commits` are merging on another depot's word, although this one would have kept them out.
     pub fn sign_overtaken(depot: &Replica, mut commits: Vec<CommitId>) -> Result<()> {
         if !commits.is_empty() {
             let roster = depot.roster(&depot.session()?)?;
-            commits.retain(|id| !SignedHold::about(&roster, *id).contains(&SignedHold::Overtaken));
+            let is_known = |it: &SignedHold| matches!(it, SignedHold::Overtaken | SignedHold::Unbarred);
+            commits.retain(|id| !SignedHold::about(&roster, *id).iter().any(is_known));
         }
         SignedHold::add_all(depot, &commits.into_iter().map(|id| (id, SignedHold::Overtaken)).collect_vec())
     }

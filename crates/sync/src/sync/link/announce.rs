@@ -148,6 +148,8 @@ impl Node {
         let news = self.news_for_any_peer(peer, view, told);
         let mut telling = Telling { peer, view, told, news };
         match self.tie_to(peer) {
+            // Work must not travel without the holds and revocations that bear on it.
+            _ if telling.told.facts.are_withheld => telling.news = News::default(),
             _ if telling.told.is_device || peer.is_device() => device::tell(self, &mut telling),
             Tie::VanToDepot(van) => van.tell_depot(&mut telling),
             Tie::VanToVan(van) => van.tell_van(&mut telling),

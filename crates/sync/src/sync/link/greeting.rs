@@ -28,7 +28,7 @@ struct Greeted {
     rosters_differ: bool,
 }
 
-/// Whether a link passes this replica's facts on.
+/// Whether a link passes this replica's facts on. If not, it gives no news of its work either.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Facts {
     Told,

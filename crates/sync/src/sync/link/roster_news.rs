@@ -43,8 +43,7 @@ impl ToldFacts {
 
     pub fn take_untold(&mut self, roster: &Roster, is_depot: bool) -> Vec<Fact> {
         let mut untold = std::mem::take(&mut self.first);
-        let new =
-            roster.facts_after(self.count).filter(|fact| !self.are_withheld && (is_depot || fact.for_vans()));
+        let new = roster.facts_after(self.count).filter(|fact| is_depot || fact.for_vans());
         untold.extend(new.filter(|fact| !self.heard.contains(&fact.id())).cloned());
         self.count = self.count.max(roster.fact_count());
         untold
