@@ -167,6 +167,8 @@ class MixedFleet:
     def carry_forward(self, old_depot: str, depot: str) -> None:
         """Step 3 of the guide."""
         merged = self.merged_at(old_depot)
+        if self.old.format_of(old_depot) == 1:
+            self.old.run(old_depot, "commit", may_refuse=True)
         self.run(old_depot, "backup", self.old.home / "forward")
         self.new.run("forward", "members", "--confirm")
         self.new.run("forward", "sync", self.servers[depot][1], "--from-copy")

@@ -352,4 +352,7 @@ fn a_passing_copy_gives_its_depots_work_and_counts_as_no_copy_of_the_peers() {
     let on_two =
         larch_core::replica::on_two_depots(&session, &fleet.depot.roster(&session).unwrap()).unwrap();
     assert!(!on_two.has_merged(&session, commit).unwrap());
+    assert_eq!(fleet.depot.kept_for(old.key()).unwrap(), None);
+    home(&copy).put("draft", "a save that the depot may yet undo").unwrap();
+    assert!(matches!(copy.sync_from_copy(&fleet.served.address, Arc::new(drop)), Err(Error::Invalid(_))));
 }

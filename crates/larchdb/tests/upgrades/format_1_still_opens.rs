@@ -201,3 +201,20 @@ fn neither_a_read_nor_a_refused_update_shuts_the_earlier_release_out() {
     assert_eq!(main_of(&Replica::open_to_read(&backup).unwrap()).root(), main_of(&depot).root());
     assert_eq!(fs::read(backup.join("head")).unwrap(), fs::read(fixture("depot-1/head")).unwrap());
 }
+
+#[test]
+fn nor_does_a_command_that_lists_or_copies() {
+    let larch = crate::cli_support::Scratch::with_depot();
+    copy_dir(&fixture("depot-1"), &larch.path("old"));
+    for command in
+        ["members", "branch", "tag", "policy", "settings", "index", "scope", "recovery", "backup copy"]
+    {
+        larch.ok(&format!("-C old {command}"));
+        assert_eq!(
+            fs::read(larch.path("old/head")).unwrap(),
+            fs::read(fixture("depot-1/head")).unwrap(),
+            "{command}"
+        );
+    }
+    assert_eq!(larch.ok("-C copy root"), larch.ok("-C old root"));
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -177,7 +178,8 @@ impl Node {
         let head_taken = view.head_taken.filter(|_| told.news_sent == 0 && peer.is_depot());
         news.head_age = news.head.and(head_taken).and_then(|taken| self.replica.now().checked_sub(taken));
         // Only beside a head, so that it costs no message of its own.
-        let is_due = news.head.is_some() || told.news_sent == 0;
+        // The original of a passing copy would take that copy's keepsake for a sign that it had been restored itself.
+        let is_due = (news.head.is_some() || told.news_sent == 0) && !self.is_passing_copy.load(Relaxed);
         news.keepsake = view.keepsake.filter(|&it| is_due && told.keepsake.replace(it) != Some(it));
         let fitness = self.fitness_told_to(peer);
         news.fitness = (std::mem::replace(&mut told.fitness, fitness) != fitness).then_some(fitness);

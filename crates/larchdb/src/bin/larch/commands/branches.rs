@@ -21,6 +21,12 @@ pub struct Name {
     delete: bool,
 }
 
+impl Name {
+    pub fn only_lists(&self) -> bool {
+        self.name.is_none()
+    }
+}
+
 pub fn branch(context: &mut Context, Name { name, revision, delete }: Name) -> Result<()> {
     let replica = context.replica()?;
     let Some(name) = name else { return list(context, "branch", replica.branches()?) };

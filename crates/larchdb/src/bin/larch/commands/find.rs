@@ -78,6 +78,12 @@ pub struct Index {
     change: Option<Change>,
 }
 
+impl Index {
+    pub fn only_lists(&self) -> bool {
+        self.change.is_none()
+    }
+}
+
 #[derive(Subcommand)]
 enum Change {
     /// Make an index, widen it to more keys, or build a lost one again

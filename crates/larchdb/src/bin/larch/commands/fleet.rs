@@ -136,7 +136,7 @@ pub fn invite(
     Ok(())
 }
 
-#[derive(Args)]
+#[derive(Args, Default, PartialEq)]
 pub struct Members {
     /// On a restored depot: confirm that the list shows every stolen replica as revoked. The depot then
     /// serves its peers again

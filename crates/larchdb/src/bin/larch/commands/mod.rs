@@ -160,25 +160,20 @@ impl Command {
     /// Whether it works on a replica that cannot be written to, whatever its options are.
     pub fn only_reads(&self) -> bool {
         use Command::*;
-        matches!(
-            self,
-            Status
-                | Export(_)
-                | Get(_)
-                | Scan(_)
-                | Find(_)
-                | Count(_)
-                | Root(_)
-                | Log(_)
-                | Show(_)
-                | Diff(_)
-                | Conflicts(_)
-                | Held
-                | Prove(_)
-                | CheckProof(_)
-                | History(history::History { from: None, .. })
-                | Verify(upkeep::Verify { repair_from: None })
-        )
+        match self {
+            Branch(it) | Tag(it) => it.only_lists(),
+            Index(it) => it.only_lists(),
+            Scope(it) => it.only_lists(),
+            Recovery(it) => it.only_lists(),
+            Members(it) => *it == Default::default(),
+            Policy(it) => *it == Default::default(),
+            Settings(it) => *it == Default::default(),
+            History(it) => it.from.is_none(),
+            Verify(it) => it.repair_from.is_none(),
+            Status | Export(_) | Get(_) | Scan(_) | Find(_) | Count(_) | Root(_) | Log(_) | Show(_)
+            | Diff(_) | Conflicts(_) | Held | Prove(_) | CheckProof(_) => true,
+            _ => false,
+        }
     }
 
     pub fn run(self, context: &mut Context) -> Result<()> {

@@ -26,6 +26,12 @@ pub struct Recovery {
     replace: bool,
 }
 
+impl Recovery {
+    pub fn only_lists(&self) -> bool {
+        self.action.is_none()
+    }
+}
+
 #[derive(Subcommand)]
 enum Action {
     /// On a depot: make a recovery key, and trust it

@@ -14,7 +14,7 @@ use crate::output::{OneLine, Row, progress, show};
 
 const MOST_LISTED: usize = 10;
 
-#[derive(Args)]
+#[derive(Args, Default, PartialEq)]
 #[command(
     after_help = "Limits apply to one crew's saves of one date, in UTC. What is not mentioned stays as it is."
 )]

@@ -58,6 +58,12 @@ pub struct Scope {
     change: Option<Change>,
 }
 
+impl Scope {
+    pub fn only_lists(&self) -> bool {
+        self.change.is_none()
+    }
+}
+
 #[derive(Subcommand)]
 enum Change {
     /// Hold these ranges too

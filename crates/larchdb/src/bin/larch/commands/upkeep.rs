@@ -37,7 +37,7 @@ pub fn integrate(context: &mut Context, Integrate { write_off }: Integrate) -> R
     print_save(context, &done, Row::new().with("merged", commits), "main", &main)
 }
 
-#[derive(Args)]
+#[derive(Args, Default, PartialEq)]
 pub struct Settings {
     /// Days that earlier mainlines stay readable
     #[arg(long, value_name = "DAYS")]
@@ -114,7 +114,12 @@ pub struct Backup {
 }
 
 pub fn backup(context: &mut Context, Backup { dir, update, expose_key }: Backup) -> Result<()> {
-    let replica = context.replica()?;
+    // Larch 0.1 did not mark its backups, so this may be one, and the way back.
+    let disk = larchdb::Environment::default().disk;
+    let replica = match larch_store::Store::has_format_1(disk, context.dir()) {
+        Ok(true) => Replica::open_to_read(context.dir())?,
+        _ => context.replica()?,
+    };
     let copy = progress::busy("Copying", || match (update, expose_key) {
         (false, false) => replica.back_up(&dir),
         (false, true) => replica.back_up_anywhere(&dir),

@@ -169,6 +169,12 @@ impl Replica {
                 "only a depot's work is carried by a copy, and this is no depot".into(),
             ));
         }
+        if self.snapshot(self.default_branch())?.origin().has_saves {
+            let advice = "run `larch commit` on the depot, and copy it again";
+            return Err(Error::Invalid(format!(
+                "this copy has uncommitted saves, which its depot may yet undo; {advice}"
+            )));
+        }
         let synced = self.sync_despite_disk(address, &observer, true)?;
         self.attachments().require_volume().map(|()| synced)
     }
