@@ -347,4 +347,5 @@ Three replacements were tried, each read by a tester who had not written it:
 | Only what can bring back that very write discounts a later read of `main`, and checkpoints count as such reads | Kept, once an old undo or deletion no longer excused a hidden write |
 
 That left one gap: a van that hides its write just before the choice reaches it, with no read of `main` in between. So the turmoil now reads `main` straight after each marked read.
+A further reader found that it still passed a van which hid a write that had not yet merged. A mainline that shows a value which the write had replaced now gives no excuse.
 `checks/tests/test_doctored_turmoils.py` has the records.
