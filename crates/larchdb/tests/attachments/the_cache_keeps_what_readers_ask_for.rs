@@ -7,13 +7,18 @@ use crate::support::*;
 #[test]
 fn a_fetch_renews_files_that_are_here_already() {
     let fleet = Fleet::with_keys(1);
-    let photos = [0, 1, 2].map(|seed| attach(&fleet.depot, &format!("photo/{seed}"), seed));
+    let districts =
+        [0, 2, 4].map(|first| [first, first + 1].map(|it| attach(&fleet.depot, &format!("photo/{it}"), it)));
     let van = fleet.van("van");
-    van.attachments().set_cache_limit(PHOTO as u64 * 5 / 2).unwrap();
+    van.attachments().set_cache_limit(PHOTO as u64 * 9 / 2).unwrap();
     for turn in [0, 1, 0, 2] {
-        van.attachments().fetch(&[photos[turn]], Some(&fleet.served.address)).unwrap();
+        van.attachments().fetch(&districts[turn], Some(&fleet.served.address)).unwrap();
     }
-    assert_eq!(photos.map(|it| has(&van, &it)), [true, false, true]);
+    assert_eq!(districts.map(|it| it.map(|photo| has(&van, &photo))), [[true; 2], [false; 2], [true; 2]]);
+
+    let before = van.store().sequence().unwrap();
+    van.attachments().fetch(&districts[2][..1], None).unwrap();
+    assert_eq!(van.store().sequence().unwrap(), before, "reading one of the newest writes nothing");
 }
 
 #[test]

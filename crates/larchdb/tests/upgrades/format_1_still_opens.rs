@@ -107,9 +107,9 @@ fn a_newer_disk_format_is_refused_and_left_alone() {
 #[test]
 fn a_newer_bundle_is_refused() {
     let mut bundle = fs::read(fixture("commits.bundle")).unwrap();
-    bundle["larch bundle\n".len()] = 4;
+    bundle["larch bundle\n".len()] = 5;
     let error = thaw().depot.apply_bundle(&bundle[..]).unwrap_err();
-    assert_eq!(error.to_string(), "the bundle has format 4; upgrade Larch to read it");
+    assert_eq!(error.to_string(), "the bundle has format 5; upgrade Larch to read it");
 }
 
 fn large_value() -> Vec<u8> {

@@ -20,10 +20,10 @@ use crate::{Error, Result};
 
 const MAGIC: &[u8; 13] = b"larch bundle\n";
 /// Format 2 added commits for safekeeping. In format 3, commits carry their saves, small ones go in runs,
-/// and policies are facts.
-pub const FORMAT: u8 = 3;
+/// and policies are facts. Format 4 has more kinds of decision and of mark.
+pub const FORMAT: u8 = 4;
 /// From or for a device. These have numbers apart, from 128.
-pub const DEVICES_FORMAT: u8 = 129;
+pub const DEVICES_FORMAT: u8 = 130;
 const DEVICES_FORMATS: std::ops::RangeInclusive<u8> = 128..=DEVICES_FORMAT;
 const SIGNED_AS: &str = "larch bundle chunk";
 const CHUNK: usize = 1 << 20;

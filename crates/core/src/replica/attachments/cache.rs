@@ -170,7 +170,8 @@ impl Attachments<'_> {
     }
 
     /// That costs a commit, so it is done only for those in the older half.
-    pub(super) fn note_use(self, id: Id) {
+    #[doc(hidden)]
+    pub fn note_use(self, id: Id) {
         let note = || -> Result<()> {
             let session = self.0.session()?;
             let summary = Summary::read(&session)?;

@@ -76,7 +76,10 @@ impl Attachments<'_> {
         let all = Vec::from_iter(references.iter().copied().unique_by(|it| it.id));
         let (here, wanted) = self.sort(&all)?;
         let bytes = |some: &[Reference]| some.iter().map(|it| it.bytes).sum::<u64>();
-        if self.cached_bytes_among(&here)? > 0 {
+        if let ([one], []) = (&here[..], &wanted[..]) {
+            // That is only a read, which must work on a disk that cannot be written.
+            self.note_use(one.id);
+        } else if self.cached_bytes_among(&here)? > 0 {
             self.0.despite_full_disk(|| self.renew(&Vec::from_iter(here.iter().map(|it| it.id))))?;
         }
         if !wanted.is_empty() {
