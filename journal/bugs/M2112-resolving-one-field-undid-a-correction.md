@@ -6,7 +6,9 @@
 
 **Cause.** Every side was compared with the conflict's one base. Against that, the correction looked like no edit, and the other crew's copy of the wrong value looked like one.
 
-**Fix.** The base counts only if every writer was shown it, or if there are just two writers and neither resolved an earlier conflict. Otherwise a difference in another field leaves the conflict open.
-That costs a van some choices: it lacks other crews' commits, so with three writers it cannot tell. For the same reason, it cannot see that one of two writers had resolved a conflict.
+**Fix.** The base counts only if every writer was shown it, or if a depot finds that it is the latest value which any two writers had both seen. Otherwise a difference in another field leaves the conflict open.
+That costs a van most such choices, since it lacks other crews' commits.
+
+A first fix trusted the base whenever there were just two writers, unless one's last commit was a resolution. An independent test broke that with one more edit after the resolution, and on any third van.
 
 **Test.** `a_field_that_one_side_has_corrected_is_not_taken_for_the_others_edit`.

@@ -92,4 +92,10 @@ fn a_field_that_one_side_has_corrected_is_not_taken_for_the_others_edit() {
     with_owner_from("v2", &format!("v1 put Ay; v1 put By; v2 put Cx; {syncs}")).ends_as("Cy");
     let resolved = "v3 put Ay; v3 sync; v1 sync; v2 put Bx; v2 sync; v2 resolve Cx; v1 put Dy";
     with_owner_from("v2", &format!("{resolved}; {syncs}")).ends_as("Cx|Dy");
+    with_owner_from("v2", &format!("{resolved}; v2 put Ex; {syncs}")).ends_as("Dy|Ex");
+
+    let mut story = Story::tell(false, "Ax", &format!("{resolved}; {syncs}; v3 sync"));
+    let filter = ConflictFilter { field: Some("owner".into()), ..ConflictFilter::default() };
+    home(&story.replica("v3")).resolve_matching(&filter, &Choice::Author("v2".into())).unwrap();
+    story.then("v3 shows Cx|Dy");
 }

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::json::FieldChoice;
+use larch_history::past::Past;
+use larch_history::{Sight, Version, is_on_a_depot};
 
 use super::StoredConflict;
 use super::filter::is_in_field;
@@ -31,10 +33,29 @@ pub(super) fn with_field_from(
 /// Whether no two writers shared a value that came after `base`. If two did, one's correction of that value looks like no
 /// edit, and the other's copy of it looks like one.
 fn all_parted_at(conflict: &StoredConflict, base: &Option<Bytes>) -> Result<bool> {
-    let found = conflict.states_before_its_writes()?;
-    Ok(match found.len() {
-        // The base is where these two parted, unless one had seen both sides of an earlier conflict.
-        2 => !found.iter().flatten().any(State::is_conflict),
-        _ => found.iter().all(|state| state.as_ref().and_then(State::base).as_ref() == Some(base)),
-    })
+    let Some(writers) = conflict.writers()? else { return Ok(false) };
+    let (session, ledger) = (conflict.version.nodes(), conflict.version.head.mainline.ledger);
+    let is_base = |version: Version| -> Result<bool> {
+        Ok(version.state(session, &conflict.key)? == State::Settled(base.clone()))
+    };
+    let all = |tests: &mut dyn Iterator<Item = Result<bool>>| tests.process_results(|mut it| it.all(|is| is));
+    if all(&mut writers.iter().map(|it| is_base(it.change.before)))? {
+        return Ok(true);
+    }
+    // Only a depot can tell which earlier writes each had seen.
+    if !is_on_a_depot(session)? || !all(&mut writers.iter().map(|it| ledger.has_merged(session, it.id)))? {
+        return Ok(false);
+    }
+    let (sight, mut shared) = (Sight::new(session, &[]).within(ledger), Vec::new());
+    for earlier in
+        Past::merged(&sight, ledger)?.writers(&sight, std::slice::from_ref(&conflict.key))?.remove(0)
+    {
+        let seen: Vec<_> = writers.iter().map(|it| sight.saw(it.id, earlier)).try_collect()?;
+        match seen.iter().filter(|has| **has).count() {
+            0 | 1 => {}
+            count if count == writers.len() => shared.push(earlier),
+            _ => return Ok(false),
+        }
+    }
+    all(&mut sight.latest(shared)?.into_iter().map(|id| is_base(sight.commit(id)?.change.after)))
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::json::disputed_fields;
+use larch_history::HeldCommit;
 use larch_history::conflict_entry::{SideValue, Unloaded};
 use larch_history::superseded::parent_of;
 use larch_tree::{KeyRange, Tree};
@@ -17,7 +18,7 @@ use crate::{Conflict, Error, Result, Side, Snapshot, State};
 pub struct StoredConflict<'a> {
     /// The key.
     pub key: Bytes,
-    version: &'a Snapshot,
+    pub(super) version: &'a Snapshot,
     entry: Unloaded,
     dating: Arc<Dating>,
 }
@@ -124,17 +125,12 @@ impl<'a> StoredConflict<'a> {
         self.entry.base.as_ref().map(|base| self.load(base)).transpose()
     }
 
-    /// What each writer of a side found in the key, if its commit is here.
-    pub(super) fn states_before_its_writes(&self) -> Result<Vec<Option<State>>> {
-        let (session, mut found) = (self.version.nodes(), Vec::new());
-        for commits in self.commits() {
-            found.extend(commits.is_empty().then_some(None));
-            for commit in commits {
-                let held = self.dating.commit(session, commit)?;
-                found.push(held.map(|it| it.change.before.state(session, &self.key)).transpose()?);
-            }
+    /// The commits behind all the sides, unless one is not known or not here.
+    pub(super) fn writers(&self) -> Result<Option<Vec<HeldCommit>>> {
+        if self.commits().any(<[_]>::is_empty) {
+            return Ok(None);
         }
-        Ok(found)
+        self.commits().flatten().map(|commit| self.dating.commit(self.version.nodes(), commit)).collect()
     }
 
     /// The conflict with all of its values read.
