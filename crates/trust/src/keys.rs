@@ -95,7 +95,8 @@ pub struct Signature([u8; 32], [u8; 32]);
 pub struct FleetId(pub [u8; 16]);
 
 impl FleetId {
-    pub(crate) fn founded_by(founder: PublicKey) -> FleetId {
+    #[doc(hidden)]
+    pub fn founded_by(founder: PublicKey) -> FleetId {
         FleetId(shorten(digest("larch 1 fleet", &[&founder.0])))
     }
 }

@@ -62,6 +62,11 @@ impl Ancestry {
         self.0.iter().find(|it| it.source == ancestor).map(|it| it.heir.until)
     }
 
+    /// The depot on which these dates began.
+    pub(super) fn first_source(&self) -> Option<PublicKey> {
+        self.0.first().map(|it| it.source)
+    }
+
     pub(super) fn cloned_at(&self) -> Option<u64> {
         self.0.last().map(|it| it.heir.until)
     }

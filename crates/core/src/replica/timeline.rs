@@ -3,12 +3,13 @@
 use std::ops::{Range, RangeInclusive};
 
 use larch_store::{Batch, Session};
+use larch_trust::FleetId;
 use serde::{Deserialize, Serialize};
 
 use super::dates::arrivals::Order;
 use super::heirs::Ancestry;
 use super::lapses;
-use crate::tables::{ARRIVALS, JOINED_WITH, TIMELINE, plain_record};
+use crate::tables::{ARRIVALS, IDENTITY, JOINED_WITH, TIMELINE, plain_record};
 use crate::{Error, Result};
 
 crate::tables::own_tables!();
@@ -83,10 +84,13 @@ impl Timeline {
         Ok(())
     }
 
-    /// A step of the upgrade. Larch 0.4.0 took the arrivals that a depot had inherited for its first copy.
+    /// A step of the upgrade. Larch 0.4.0 took the arrivals that a depot had inherited for its first copy. Unless they
+    /// began on the founder, the first of them was one.
     pub(super) fn count_inherited_arrivals(session: &Session, batch: &mut Batch) -> Result<()> {
-        if Ancestry::read(session)?.cloned_at().is_some() {
-            TIMELINE.set(batch, &(), &Timeline { cloned: Some(0), ..Timeline::read(session)? });
+        let own = IDENTITY.get(session, &())?;
+        if let Some((own, source)) = own.zip(Ancestry::read(session)?.first_source()) {
+            let cloned = Some((FleetId::founded_by(source) != own.certificate.fleet()).into());
+            TIMELINE.set(batch, &(), &Timeline { cloned, ..Timeline::read(session)? });
         }
         Ok(())
     }
