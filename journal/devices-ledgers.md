@@ -28,3 +28,5 @@ So a depot passes on another's list only once that other has left the fleet. A s
 
 - Each link between depots carries 32 bytes for each distinct ledger, and a bundle about 70.
 - A depot that has dropped a device's slice, for age or for room, no longer names its ledger. After a split, that ledger still goes with the depot.
+- A device's local branch can stand on an older ledger than its last two, which no depot knows. An independent test found that. The device would have to name those at each round; that was not built, and a test is expected to fail.
+- By bundle, the first round only names the ledgers. An independent test found that it ended with no error all the same. The last `bundle apply` now asks for another round while the reply wants any.

@@ -16,6 +16,8 @@ pub struct Unconfirmed {
     pub newer_commits: u64,
     /// From a depot that ends a round of bundles: changes to members and policies, and acceptances of held work.
     pub decisions: u64,
+    /// From a depot that ends a round of bundles: the mainlines that its devices were last given, and may have edited.
+    pub device_mainlines: u64,
     /// From a depot: purges and policies of a key that is out, which its operator has yet to repeat or dismiss.
     pub doubted_words: u64,
     /// From a depot: whether it is still served, and so may take more work after the answer.
@@ -77,6 +79,7 @@ impl Unconfirmed {
             local_work: Vec::new(),
             newer_commits: 0,
             decisions: 0,
+            device_mainlines: 0,
             doubted_words: 0,
             is_served: false,
             has_newer_saves: false,
@@ -101,6 +104,7 @@ impl Unconfirmed {
             commits,
             newer_commits,
             decisions,
+            device_mainlines,
             doubted_words,
             is_served,
             has_newer_saves,
@@ -118,12 +122,15 @@ impl Unconfirmed {
             local.chain(has_newer_saves.then(|| "the latest work of a program that keeps saving".into()));
         let decided = (*decisions > 0)
             .then(|| format!("{} on members, policy or held work", some(*decisions, "decision")));
+        let given = (*device_mainlines > 0).then(|| {
+            format!("{} that devices were given (make another round)", some(*device_mainlines, "mainline"))
+        });
         let counted = counts.into_iter().filter(|it| it.0 > 0).map(|(count, noun)| some(count, noun));
         let doubted = (*doubted_words > 0)
             .then(|| "the purges or policies that `larch status` asks you to repeat or dismiss".into());
         let served = is_served.then(|| "any work that comes later, since this depot is still served".into());
         let damaged = is_depot_damaged.then(|| "whatever the damage on its disk has taken".into());
-        counted.chain(decided).chain(doubted).chain(local).chain(served).chain(damaged).collect()
+        counted.chain(decided).chain(given).chain(doubted).chain(local).chain(served).chain(damaged).collect()
     }
 }
 

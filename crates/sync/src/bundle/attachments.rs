@@ -7,6 +7,7 @@ use itertools::Itertools;
 use larch_attachments::{Id, Label, Purge};
 use larch_core::replica::attachments::{Offered, Place, PurgeSums, Source};
 use larch_core::replica::commits::Gate;
+use larch_core::replica::coverage::LedgerSearch;
 use larch_core::replica::current;
 use larch_core::replica::custody::InCommon;
 use larch_core::replica::members::doubted::Doubted;
@@ -265,6 +266,8 @@ pub fn left_after_reply(
         let theirs = BTreeSet::from_iter(reply.purges.iter().map(|it| it.id));
         left.purges = PURGES.keys(&session)?.iter().filter(|id| !theirs.contains(id)).count() as u64;
     }
+    let search = LedgerSearch { depot, session: &session };
+    left.device_mainlines = outlook.ledger_news.as_ref().map_or(Ok(0), |news| news.count_awaited(&search))?;
     left.is_served = is_served;
     left.decisions = count_decisions_left(depot, header)?;
     left.obstacle = Some(format!("another round carries them, if {} has room", maker.name()));

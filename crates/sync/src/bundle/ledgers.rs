@@ -1,5 +1,7 @@
 //! The depots' [search](LedgerSearch) for devices' mainlines, by file. A bundle asks, and the other's next one answers.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_core::replica::commit_if_any;
@@ -69,6 +71,13 @@ impl LedgerNews {
         let roots = search.questions_for(None, is_seeking && has_strays(search.session)?)?;
         let asked = Asked { roots, landmarks: landmarks.into() };
         Ok((!asked.roots.is_empty() || !answers.is_empty()).then_some(LedgerNews { asked, answers }))
+    }
+
+    /// How many of the ledgers that devices were given the maker of this news has yet to get from here.
+    pub fn count_awaited(&self, search: &LedgerSearch) -> Result<u64> {
+        let asked = BTreeSet::from_iter(&self.asked.roots);
+        let given = if asked.is_empty() { Vec::new() } else { search.given_to_devices()? };
+        Ok(given.iter().filter(|root| asked.contains(root)).count() as u64)
     }
 
     /// On a depot, given the bundle of another.

@@ -153,7 +153,7 @@ fn a_depot_that_retires_hands_over_the_ledgers_that_it_gave() {
         drop(fleet.served);
         let retire = |old: &Replica, new: &Replica| {
             match by_bundle {
-                true => (0..2).for_each(|_| _ = photos::round(old, new)),
+                true => assert!((0..3).any(|_| photos::round(old, new).unconfirmed.is_empty())),
                 false => _ = old.sync(&serve(new, &[]).address).unwrap(),
             }
             new.revoke(old.name()).unwrap();
@@ -192,4 +192,29 @@ fn a_depot_that_lacked_a_ledger_is_asked_again() {
     session.commit(batch).unwrap();
     second.sync(&fleet.served.address).unwrap();
     assert!(has_merged_it(&second));
+}
+
+#[test]
+#[should_panic(expected = "has_merged_it")]
+fn a_depot_that_retires_hands_over_the_ledger_under_a_devices_local_branch() {
+    let Split { fleet, second, tablet } = split();
+    home(&second).put(key(17), "apart").unwrap();
+    second.integrate().unwrap();
+    home(&fleet.depot).put(key(1), "typo").unwrap();
+    let van = fleet.van("van-2");
+    home(&van).put(key(16), "first").unwrap();
+    home(&van).commit("").unwrap();
+    let late = fleet.van("van-3");
+    home(&late).put(key(18), "late").unwrap();
+    fleet.sync(&van);
+    fleet.sync(&tablet);
+    tablet.create_branch("draft", "main").unwrap().put(key(1), "crew again").unwrap();
+    fleet.sync(&late);
+    for day in 0..3 {
+        home(&fleet.depot).put(key(2), day.to_string()).unwrap();
+        fleet.sync(&tablet);
+    }
+    fleet.depot.sync(&serve(&second, &[]).address).unwrap();
+    home(&tablet).merge("draft").unwrap();
+    deliver_with_only(&second, &tablet);
 }
