@@ -477,3 +477,18 @@ fn a_deletion_that_is_saved_twice_adds_no_side_to_an_edit_of_its_record() {
     let added = "fields; v2 set k -; v2 sync d1; v2 set k Byp; v2 commit; v2 set k C..; v2 send d1";
     ends("k=-|Byq", &format!("{added}; v2 set k -; v2 get d1; v1 sync d1; v2 set k -; v1 import k ..q"));
 }
+
+#[test]
+#[should_panic(expected = "FalseConflict")]
+fn a_resolution_that_a_van_and_its_copy_both_undo_stays_resolved_once_it_is_made_again() {
+    let resolved = "fields; v2 set j .~~; v2 set j B..; d2 set j T; v2 load d2; v2 set j .x.; v2 commit";
+    ends("j=Axp", &format!("{resolved}; v2 twin; v2+ undo; v2+ set j .x.; v2 undo"));
+}
+
+#[test]
+#[should_panic(expected = "FalseHistory")]
+fn a_depot_that_runs_beside_its_copy_reads_its_early_dates() {
+    let saved = "records; v2 set k .~~; d1 undo; v1 meet v2; v1 send d1; v2 set k ..q; v1 set k .~~";
+    let history = format!("{saved}; v1 get v2; d1 twin; v2 sync d1+");
+    assert_eq!(larch_model::play(&history.parse().expect("it is well formed"), true).violation, None);
+}

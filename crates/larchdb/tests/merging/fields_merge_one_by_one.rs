@@ -204,3 +204,16 @@ fn a_record_with_a_type_and_coordinates_need_not_be_a_geometry() {
     Story::tell(true, &start, &format!("d put {sold} as slip; d put {both}; d revert slip"))
         .ends_as(&deepened);
 }
+
+#[test]
+#[should_panic(expected = "mainline")]
+fn an_unchanged_save_of_a_provisional_record_disputes_no_other_field() {
+    Story::by_field("d put Bx as slip; v1 sync; v1 revert slip; v1 put Ax; v2 put Ay").ends_as("Ay");
+}
+
+#[test]
+#[should_panic(expected = "mainline")]
+fn nor_does_a_cherry_pick_that_was_resolved() {
+    let picked = "d put Bx as sale; d revert sale; d put Cx; d pick sale; d resolve Bx";
+    Story::by_field(&format!("{picked}; v1 put Ay")).ends_as("By");
+}

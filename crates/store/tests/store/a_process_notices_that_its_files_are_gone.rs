@@ -144,3 +144,28 @@ fn warn_with_standard_error_closed() {
     };
     set(&store.session().unwrap(), "small", data(1)).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the copy has lost a file")]
+fn a_copy_that_takes_the_stores_place_just_before_a_removal_stays_whole() {
+    use larch_store::{Access, Disk, Store};
+    let (disk, store) = new_store();
+    save(&store, "head", &entries(0..3000, 0)).unwrap();
+    store.collect().unwrap();
+    drop(store);
+    let (copy, replaced, once) = (disk.copy(), disk.clone(), std::sync::Once::new());
+    let files = copy.files();
+    let put_the_copy_in_place = move || {
+        replaced.files().iter().for_each(|path| replaced.remove(path).unwrap());
+        for path in copy.files() {
+            let bytes = copy.read(&path, u64::MAX).unwrap();
+            replaced.open(&path, Access::CreateNew).unwrap().write_at(&bytes, 0).unwrap();
+        }
+    };
+    let hook = move || once.call_once(&put_the_copy_in_place);
+    let hooked = crate::hooked_disk::HookedDisk::before_removals(disk.clone(), hook);
+    let store = Store::open_with(hooked, DIR.as_ref(), TINY).unwrap();
+    save(&store, "head", &entries(0..3000, 1)).unwrap();
+    assert!(store.collect().is_err());
+    assert!(files.iter().all(|it| disk.files().contains(it)), "the copy has lost a file");
+}

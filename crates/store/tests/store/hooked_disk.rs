@@ -1,4 +1,4 @@
-//! A simulated disk that calls a test back around each sync of a file and before each read, and counts open files.
+//! A simulated disk that calls a test back around each sync of a file, and before each read or removal. It counts open files.
 
 use std::io::Result;
 use std::path::Path;
@@ -9,8 +9,8 @@ use larch_store::{Access, ByteLocks, Disk, DiskFile, FileId, Lock, MemoryDisk, S
 
 use crate::support::{DIR, TINY};
 
-/// What to call before a sync, after it, and before a read.
-type Hook = Arc<[Box<dyn Fn() + Send + Sync>; 3]>;
+/// What to call before a sync, after it, before a read, and before a segment is removed.
+type Hook = Arc<[Box<dyn Fn() + Send + Sync>; 4]>;
 
 /// Its last field is the most files that were ever open at once.
 pub struct HookedDisk(MemoryDisk, Hook, pub AtomicUsize);
@@ -31,14 +31,24 @@ impl HookedDisk {
     ) -> (Arc<Self>, Store) {
         let hooked = Arc::new(HookedDisk(
             disk.clone(),
-            Arc::new([Box::new(before_sync), Box::new(after_sync), Box::new(|| ())]),
+            Arc::new([Box::new(before_sync), Box::new(after_sync), Box::new(|| ()), Box::new(|| ())]),
             0.into(),
         ));
         (hooked.clone(), Store::open_with(hooked, Path::new(DIR), TINY).unwrap())
     }
 
     pub fn before_reads(disk: MemoryDisk, hook: impl Fn() + Send + Sync + 'static) -> Arc<Self> {
-        Arc::new(HookedDisk(disk, Arc::new([Box::new(|| ()), Box::new(|| ()), Box::new(hook)]), 0.into()))
+        HookedDisk::with_only(disk, 2, hook)
+    }
+
+    pub fn before_removals(disk: MemoryDisk, hook: impl Fn() + Send + Sync + 'static) -> Arc<Self> {
+        HookedDisk::with_only(disk, 3, hook)
+    }
+
+    fn with_only(disk: MemoryDisk, place: usize, hook: impl Fn() + Send + Sync + 'static) -> Arc<Self> {
+        let mut hooks = std::array::from_fn(|_| Box::new(|| ()) as Box<dyn Fn() + Send + Sync>);
+        hooks[place] = Box::new(hook);
+        Arc::new(HookedDisk(disk, Arc::new(hooks), 0.into()))
     }
 
     pub fn open_files(&self) -> usize {
@@ -58,6 +68,13 @@ impl Disk for HookedDisk {
         Ok(Box::new(HookedFile(self.0.open(path, access)?, self.1.clone())))
     }
 
+    fn remove(&self, path: &Path) -> Result<()> {
+        if path.parent().is_some_and(|it| it.ends_with("segments")) && self.0.file_len(path).is_ok() {
+            self.1[3]();
+        }
+        self.0.remove(path)
+    }
+
     forward! {
         create_dir_all(dir: &Path) -> Result<()>;
         locks(path: &Path, access: Access) -> Result<Box<dyn ByteLocks>>;
@@ -66,7 +83,6 @@ impl Disk for HookedDisk {
         identity(path: &Path) -> Result<FileId>;
         rename(from: &Path, to: &Path) -> Result<()>;
         hard_link(from: &Path, to: &Path) -> Result<()>;
-        remove(path: &Path) -> Result<()>;
         sync_dir(dir: &Path) -> Result<()>;
         free_bytes(dir: &Path) -> Result<u64>;
     }
