@@ -339,7 +339,8 @@ class Reverted(NamedTuple):
 
     It left the put-backs and reverts of `kept_withdrawals`, and all of `dated_outside`, which arrived
     within the times but are dated otherwise by their author's clock. At `earlier_saves` of the keys it
-    also took a value that the same commit had replaced. `writes` is empty unless `list_writes` was given.
+    also took a value that the same commit had replaced. `rewritten` keys keep the value of a later save.
+    `writes` is empty unless `list_writes` was given.
     """
 
     commits: tuple[str, ...]
@@ -347,6 +348,7 @@ class Reverted(NamedTuple):
     kept_withdrawals: tuple[str, ...]
     dated_outside: tuple[str, ...]
     earlier_saves: int
+    rewritten: int
     writes: tuple[SavedWrite, ...]
 
 

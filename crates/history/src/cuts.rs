@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 
 use super::reader::KeyReader;
-use super::settle::Act;
+use super::settle::{Act, Kind};
 use super::{CommitId, HeldCommit, Mark, NamedSaves, Purpose, Retraction, Update};
 use crate::Result;
 
@@ -64,6 +64,12 @@ impl Cuts {
                 && writes.is_undone_by(&undo, &marks)?
             {
                 acts[next] = Act::new(&later, None, None);
+                // Its author's branch hid the save that stands, so a put-back of the undo must replace that.
+                for act in acts.iter_mut().filter(|it| it.kind == Kind::PutBack && it.targets.contains(&id)) {
+                    if !act.targets.contains(&target) {
+                        (act.kind, act.targets) = (Kind::Put, Vec::new());
+                    }
+                }
             }
         }
         Ok(())

@@ -39,10 +39,13 @@ impl Draft<'_> {
     ) -> Result<Withdrawal> {
         let (nodes, ledger, range) = (self.sight.session, self.head.mainline.ledger, &selection.range);
         let mut marks = naming(nodes, which, targets, selection)?;
-        for target in targets.iter().filter(|_| which == Withdrawing::Writes && !selection.divides_keys()) {
-            marks = self.with_kept_saves(marks, target, selection)?;
-        }
         let mut standing = marks;
+        for target in targets.iter().filter(|_| which == Withdrawing::Writes && !selection.divides_keys()) {
+            let hidden = self.hidden_saves(marks, target, selection)?;
+            let kept = hidden.iter().filter(|it| it.is_kept).map(|it| &it.key);
+            standing = also_naming(nodes, standing, target.id, kept)?;
+            marks = also_naming(nodes, marks, target.id, hidden.iter().map(|it| &it.key))?;
+        }
         let Some(lowest) = targets.first().filter(|_| !marks.is_empty()) else {
             return Ok(Withdrawal { marks, standing, taken_by: None });
         };
@@ -94,12 +97,17 @@ impl Draft<'_> {
         Ok(Withdrawal { marks, standing, taken_by: None })
     }
 
-    /// `marks`, also naming `target` where its change has no plain write, but a decision may have kept an earlier save.
-    fn with_kept_saves(&self, marks: Tree, target: &HeldCommit, selection: &Selection) -> Result<Tree> {
+    /// The ascending keys at which `marks` do not name `target`, but a decision has kept an earlier save or yet may.
+    fn hidden_saves(
+        &self,
+        marks: Tree,
+        target: &HeldCommit,
+        selection: &Selection,
+    ) -> Result<Vec<HiddenSave>> {
         let (nodes, ledger) = (self.sight.session, self.head.mainline.ledger);
         let log = target.save_log(nodes)?;
         if log.count() == 1 {
-            return Ok(marks);
+            return Ok(Vec::new());
         }
         let mut unnamed = Vec::new();
         for saved in log
@@ -107,8 +115,8 @@ impl Draft<'_> {
             .filter_ok(|it| it.saves.len() > 1 && !selection.except.contains(&it.key))
         {
             let key = saved?.key;
-            let named = Mark::of(nodes, marks, &key)?.map_or(Vec::new(), |it| it.targets().to_vec());
-            unnamed.extend((!named.contains(&target.id)).then_some((key, named)));
+            let is_named = Mark::of(nodes, marks, &key)?.is_some_and(|it| it.targets().contains(&target.id));
+            unnamed.extend((!is_named).then_some(key));
         }
         // A van may have only the ledger's word for a decision, and a device not even that.
         let is_unknown =
@@ -124,20 +132,41 @@ impl Draft<'_> {
             let later = self.sight.commit(id)?;
             decisions.extend(Purpose::of(&later.commit).may_divide(target).then_some(Some(later.marks)));
         }
-        let mut widened = Vec::new();
-        for (key, named) in unnamed {
+        let mut hidden = Vec::new();
+        for key in unnamed {
             let may_cut = |marks: &Option<Tree>| -> Result<bool> {
                 let Some(marks) = marks else { return Ok(true) };
                 let mark = Mark::of(nodes, *marks, &key)?;
                 Ok(mark
                     .is_some_and(|it| it.targets().contains(&target.id) && !it.withdraws_all_of(target.id)))
             };
-            if decisions.iter().map(may_cut).process_results(|mut all| all.contains(&true))? {
-                widened.push((key, Mark::Withdraw(named.into_iter().merge([target.id]).collect())));
+            let is_kept = decisions.iter().map(may_cut).process_results(|mut all| all.contains(&true))?;
+            if is_kept || Mark::of(nodes, target.marks, &key)?.is_none() {
+                hidden.push(HiddenSave { key, is_kept });
             }
         }
-        Mark::add(nodes, marks, widened)
+        Ok(hidden)
     }
+}
+
+struct HiddenSave {
+    key: Bytes,
+    /// Whether some decision may have brought it to light already.
+    is_kept: bool,
+}
+
+/// The withdrawals `marks`, which at the ascending `keys` also name `target`.
+fn also_naming<'k>(
+    nodes: &Session,
+    marks: Tree,
+    target: CommitId,
+    keys: impl Iterator<Item = &'k Bytes>,
+) -> Result<Tree> {
+    let widened = keys.map(|key| -> Result<_> {
+        let named = Mark::of(nodes, marks, key)?.map_or(Vec::new(), |it| it.targets().to_vec());
+        Ok((key.clone(), Mark::Withdraw(named.into_iter().merge([target]).collect())))
+    });
+    widened.process_results(|widened| Mark::add(nodes, marks, widened))?
 }
 
 fn naming(

@@ -185,6 +185,7 @@ impl Record for Reverted {
                 kept,
                 outside,
                 self.earlier_saves,
+                self.rewritten,
                 tuple_of(py, self.writes)?
             )
         )

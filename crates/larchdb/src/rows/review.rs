@@ -73,6 +73,7 @@ pub fn reverted_row(it: &Reverted, branch: &str) -> Row {
     let row = row.texts("kept_withdrawals", &it.kept_withdrawals).texts("dated_outside", &it.dated_outside);
     let row = row
         .with("earlier_saves", it.earlier_saves)
+        .with("rewritten", it.rewritten)
         .with("still_shown", it.still_shown)
         .rows("writes", it.writes.iter().map(write_row));
     version_row(row.with("branch", branch), &it.branch)

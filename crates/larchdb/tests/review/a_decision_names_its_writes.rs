@@ -91,6 +91,7 @@ fn no_save_returns_that_any_depot_has_rejected() {
                 depot.accept(&[slip]).unwrap();
             }
         }
+        fleet.depot.accept(&held(&fleet.depot)).unwrap();
         fleet.sync(&second);
         for depot in [&fleet.depot, &second] {
             assert_eq!(["wrong", "wrong again", "good"].map(|it| count(depot, it)), [0, 0, 1], "{spans:?}");
@@ -262,6 +263,74 @@ fn a_revert_says_when_another_commit_has_the_same_edit() {
     [&van, &other].into_iter().for_each(|it| drop(fleet.sync(it)));
     let reverted = home(&fleet.depot).revert_some(&of_commit(id)).unwrap();
     assert_eq!((reverted.keys, reverted.still_shown), (2, 1));
+}
+
+#[test]
+fn pieces_that_took_the_numbers_of_wiped_lots_stay_held() {
+    let (fleet, van, _) = wary_fleet();
+    delete(&van, 0..50);
+    home(&van).supersede([key(99).as_str()], [(key(0), "half"), (key(1), "half")]).unwrap();
+    fleet.sync(&van);
+    assert_eq!((reject(&fleet.depot).still_held, sides(&fleet.depot, 0)), (1, vec!["value 0".into()]));
+}
+
+#[test]
+fn copies_in_several_later_commits_stay_held() {
+    let (fleet, van, _) = wary_fleet();
+    delete(&van, 0..45);
+    for first in [500, 515, 530] {
+        commit(&van);
+        edit(&van, first..first + 15, "copy");
+    }
+    fleet.sync(&van);
+    reject(&fleet.depot);
+    assert_eq!(main_of(&fleet.depot).len(), 100);
+}
+
+#[test]
+fn a_rejection_keeps_no_new_key_that_its_crew_has_taken_back() {
+    for is_undone in [false, true] {
+        let (fleet, van, _) = wary_fleet();
+        edit(&van, 100..102, "wrong");
+        delete(&van, 50..102);
+        let slip = fleet.sync(&van).held[0].commit;
+        match is_undone {
+            true => (0..2).for_each(|_| drop(home(&van).undo().unwrap())),
+            false => drop(home(&van).revert(&slip.short()).unwrap()),
+        }
+        reject(&fleet.depot);
+        fleet.sync(&van);
+        (0..2).for_each(|_| drop(fleet.depot.accept(&held(&fleet.depot)).unwrap()));
+        assert_eq!((count(&fleet.depot, "wrong"), main_of(&fleet.depot).len()), (0, 100), "{is_undone}");
+    }
+}
+
+#[test]
+fn reverting_the_save_that_repaired_a_wipe_does_not_let_the_wipe_in() {
+    let (fleet, van, _) = wary_fleet();
+    delete(&van, 0..50);
+    home(&van)
+        .save((0..50).map(|n| Edit::put(key(n), format!("value {n}"))).chain([Edit::put(key(99), "wrong")]))
+        .unwrap();
+    let id = commit(&van);
+    fleet.sync(&van);
+    let revert = |saves: &str| {
+        home(&fleet.depot).revert_some(&Reverting { saves: saves.parse().ok(), ..of_commit(id) })
+    };
+    assert!(revert("1").unwrap_err().to_string().contains("would delete 50 keys"));
+    assert_eq!(revert("0").unwrap().rewritten, 50);
+    assert_eq!((revert("0-1").unwrap().branch.len(), count(&fleet.depot, "wrong")), (100, 0));
+}
+
+#[test]
+fn a_pick_overwrites_no_correction_that_was_a_put_back() {
+    let (fleet, van, _) = wary_fleet();
+    edit(&van, 1..3, "ocean");
+    let id = commit(&van).short();
+    edit(&van, 1..2, "value 1");
+    fleet.sync(&van);
+    home(&fleet.depot).revert(&id).unwrap();
+    assert!(home(&fleet.depot).cherry_pick(&id).unwrap().state(key(1)).unwrap().is_conflict());
 }
 
 #[test]

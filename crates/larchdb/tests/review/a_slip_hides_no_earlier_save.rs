@@ -412,17 +412,15 @@ fn a_renumbering_of_an_edited_record() {
 }
 
 #[test]
-fn an_edit_of_what_the_slip_wrote_stays_and_the_operator_is_told() {
+fn an_edit_of_what_the_slip_wrote_gets_a_decision_of_its_own() {
     let (fleet, van) = fleet_with_a_van(&MemoryDisk::new());
     edit(&van, 0..3, "meadow");
     edit(&van, 0..KEYS, "blank");
     edit(&van, 0..1, "blank, fenced");
     fleet.sync(&van);
-    assert_eq!(
-        after(&fleet, &van, |depot| assert_eq!(reject_saves(depot, "1").divisions[0].rewritten, 1)),
-        (KEYS, 2)
-    );
-    assert_eq!(text(&main_of(&fleet.depot), &key(0)).unwrap(), "blank, fenced");
+    let rejected = reject_saves(&fleet.depot, "1");
+    assert_eq!((rejected.divisions[0].rewritten, rejected.still_held), (1, 1));
+    assert_eq!(after(&fleet, &van, |depot| drop(reject_saves(depot, "2"))), (KEYS, 3));
 }
 
 #[test]

@@ -256,11 +256,20 @@ impl Record {
             let named =
                 rejection.writes.iter().flat_map(|(key, it)| it.targets.iter().map(move |id| (id, key)));
             let mut beneath = named.filter(|(it, _)| **it == id || deed.pending.contains(it));
-            let is_a_move = write.adds && deed.writes.values().filter(|it| it.adds).count() > 1;
+            let is_a_move = write.adds && self.new_keys_over(rejection, &deed.author) > 1;
             beneath.any(|(it, key)| {
                 rejection.is_narrowed && *it == id || is_a_move && self.deeds[it].writes[key].deletes
             })
         })
+    }
+
+    /// How many keys the `author` added in the commits that a `rejection` names, and in those on top of them.
+    fn new_keys_over(&self, rejection: &Deed, author: &str) -> usize {
+        let named = Commits::from_iter(rejection.writes.values().flat_map(|it| it.targets.clone()));
+        let over = self.deeds.iter().filter(|(id, it)| {
+            it.author == author && (named.contains(id) || !it.pending.is_disjoint(&named))
+        });
+        over.flat_map(|(_, it)| it.writes.values()).filter(|it| it.adds).count()
     }
 
     /// `id`, and its author's commits of that date which it had seen.

@@ -50,8 +50,8 @@ fn save(replica: &Replica, writes: impl IntoIterator<Item = (u64, Value)>) -> Ch
 struct Slip {
     saves: SaveSpan,
     is_wipe: bool,
-    /// Whether a deletion that the crew meant would stand without the slip. It waits for a decision of its own.
-    leaves_a_deletion: bool,
+    /// Whether it leaves a deletion beside a wipe, or a later save on one of its keys. Those need a decision of their own.
+    leaves_a_doubt: bool,
 }
 
 /// The crew's saves, in order.
@@ -114,7 +114,15 @@ impl Day {
             self.save(van, &[lowest + random.below(KEYS - lowest)], false)?;
         }
         let leaves_a_deletion = (0..FIRST_KEYS).any(|it| self.value_without(it, &[saves]).is_none());
-        Ok(Slip { saves, is_wipe, leaves_a_deletion })
+        let is_built_on = |number| {
+            let numbers = self.writes(number).into_iter().map(|it| it.0).collect_vec();
+            numbers.iter().any(|&it| saves.contains(it)) && numbers.last() > Some(&saves.last)
+        };
+        Ok(Slip {
+            saves,
+            is_wipe,
+            leaves_a_doubt: is_wipe && leaves_a_deletion || (0..KEYS).any(is_built_on),
+        })
     }
 }
 
@@ -153,9 +161,8 @@ fn decide(
         }
         _ => drop(reject(KeyRange::ALL)?),
     }
-    if slip.is_wipe && slip.leaves_a_deletion {
-        Fault::Unreviewed
-            .unless(!review.held()?.is_empty(), || "deletions beside the wipe have merged".into())?;
+    if slip.leaves_a_doubt {
+        Fault::Unreviewed.unless(!review.held()?.is_empty(), || "doubtful work has merged".into())?;
         depot.accept(&[commit])?;
     }
     Fault::Stuck.unless(review.held()?.is_empty(), || "good saves are still held".into())?;

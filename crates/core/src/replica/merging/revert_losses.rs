@@ -5,6 +5,7 @@ use larch_history::{Change, CommitId, HeldCommit, Mark, SaveSpan, SavedWrite};
 use larch_tree::{KeyRange, Tree};
 
 use crate::replica::HeadEdit;
+use crate::replica::review::{Effect, Load};
 use crate::{Error, Result};
 
 const KEYS_PER_LOOK: usize = 4096;
@@ -15,6 +16,10 @@ pub(super) struct Losses {
     pub earlier_saves: u64,
     /// The last saves to those keys.
     replacing: Option<SaveSpan>,
+    /// The keys that keep the value of a later save.
+    pub rewritten: u64,
+    /// What the earlier saves that now stand do to their keys.
+    uncovered: Load,
     pub writes: Vec<SavedWrite>,
 }
 
@@ -29,8 +34,17 @@ impl Losses {
                 let writes = writes?;
                 let marks: Vec<_> =
                     marks.iter().map(|&it| Mark::of(session, it, &writes.key)).flatten_ok().try_collect()?;
-                let earlier = (writes.standing_despite(&marks) + 1..writes.saves.len())
-                    .map(|it| writes.state_after(it));
+                let standing = writes.standing_despite(&marks);
+                if standing == writes.saves.len() {
+                    losses.rewritten += u64::from(marks.iter().any(|it| it.targets().contains(&target.id)));
+                } else if let kept = writes.state_after(standing)?
+                    && kept != writes.old
+                    && writes.old.value().is_some()
+                {
+                    let effect = if kept.value().is_some() { Effect::Overwrites } else { Effect::Deletes };
+                    losses.uncovered = losses.uncovered.plus(effect.into());
+                }
+                let earlier = (standing + 1..writes.saves.len()).map(|it| writes.state_after(it));
                 let is_lost = |state: larch_history::State| state.value().is_some() && state != writes.old;
                 if earlier.process_results(|mut all| all.any(is_lost))? {
                     losses.earlier_saves += 1;
@@ -46,6 +60,18 @@ impl Losses {
         }
         losses.writes.sort_by(|left, right| left.key.cmp(&right.key));
         Ok(losses)
+    }
+
+    /// Review judged only what the commits came to. So a slip that a later save had repaired must not come in unasked.
+    pub fn require_no_slip_uncovered(&self, edit: &HeadEdit) -> Result<()> {
+        let (Load { deleted, overwritten, .. }, policy) = (self.uncovered, edit.replica.review().policy()?);
+        if !edit.replica.is_depot() || !policy.may_hold(self.uncovered, edit.head.working.contents.len()) {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "without those saves, earlier ones would delete {deleted} keys and overwrite {overwritten}. That is over the \
+             fleet's limit, and nobody has reviewed it. Name the earlier saves too, or revert fewer keys"
+        )))
     }
 
     /// Somebody who reverts some keys of a commit is after one slip, and may not know of the work beneath it.

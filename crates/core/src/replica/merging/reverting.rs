@@ -69,6 +69,8 @@ pub struct Reverted {
     pub dated_outside: Vec<CommitId>,
     /// At how many of the keys an earlier save of a commit goes too, whose value that commit had replaced.
     pub earlier_saves: u64,
+    /// How many of the keys a later save of the same commit wrote again. Those keep all of the later value.
+    pub rewritten: u64,
     /// How many keys still show what was withdrawn, since another commit wrote the same. A dry run does not count them.
     pub still_shown: u64,
     /// Each write that goes, by key, if [`Reverting::list_writes`] asked for them.
@@ -161,7 +163,8 @@ impl Branch {
         if let Some(id) = only.filter(|_| !selection.has_every_key() && !selection.divides_keys()) {
             losses.require_no_earlier_saves(&edit, id)?;
         }
-        let Losses { earlier_saves, writes, .. } = losses;
+        losses.require_no_slip_uncovered(&edit)?;
+        let Losses { earlier_saves, rewritten, writes, .. } = losses;
         let (branch, still_shown) = if which.dry_run {
             drop(edit);
             (self.snapshot()?, 0)
@@ -177,6 +180,7 @@ impl Branch {
             kept_withdrawals,
             dated_outside,
             earlier_saves,
+            rewritten,
             still_shown,
             writes,
             branch,

@@ -168,7 +168,7 @@ impl ReviewPolicy {
     }
 
     /// Whether any commit could pass a limit, on a day with that `load` in all.
-    pub(super) fn may_hold(&self, load: Load, fewest_keys: u64) -> bool {
+    pub(crate) fn may_hold(&self, load: Load, fewest_keys: u64) -> bool {
         self.is_wipe(load.deleted, fewest_keys) || self.is_too_much(load.replaced())
     }
 

@@ -157,7 +157,10 @@ impl LaterWrites {
                 }
                 marks.push(mark);
             }
-            Ok(unseen.into_iter().any(|id| !marks.iter().any(|it| it.withdraws_all_of(id))))
+            // Alone, a put-back is the withdrawal that the pick repairs. Beside a revert it is a correction.
+            let naming = marks.iter().filter(|it| it.targets().contains(&held.id));
+            let is_corrected = !naming.map(|it| matches!(it, Mark::PutBack(_))).all_equal();
+            Ok(is_corrected || unseen.into_iter().any(|id| !marks.iter().any(|it| it.withdraws_all_of(id))))
         };
         itertools::izip!(sorted_keys, merged, self.others.of(&sight, sorted_keys)?).map(stands).collect()
     }

@@ -27,7 +27,7 @@ pub struct Unheard<'a> {
     pub rejection: &'a Rejection,
     /// Holds the commit's edits of the kind that was rejected, if the rejected work was its author's.
     rest: Option<HoldReason>,
-    /// Whether the commit's new keys may be copies of the records that the rejection brings back.
+    /// Whether the crew's new keys may be copies of the records that the rejection brings back.
     has_copies: bool,
     /// The commit's saves that the rejection named, if it took only some of their keys.
     narrowed: Option<SaveSpan>,
@@ -85,28 +85,42 @@ impl Evidence<'_> {
         lower.map(|&id| self.sight.descends_from(held, id)).process_results(|mut all| all.contains(&true))
     }
 
-    pub fn unheard_by<'r>(&self, held: &HeldCommit, rejections: &'r [Rejection]) -> Result<Vec<Unheard<'r>>> {
-        let mut unheard = Vec::new();
+    /// For each commit of one crew's `run`, the rejections that it had not heard of.
+    pub fn unheard_by<'r>(
+        &self,
+        run: &[&HeldCommit],
+        rejections: &'r [Rejection],
+    ) -> Result<BTreeMap<CommitId, Vec<Unheard<'r>>>> {
+        let mut unheard = BTreeMap::from_iter(run.iter().map(|it| (it.id, Vec::new())));
         for rejection in rejections {
-            if !self.is_beneath(held, rejection)? {
-                continue;
-            }
-            let Taken(taken) = self.taken_by(rejection, held.author())?;
-            // The operator was shown which overwrites stay in a rejected commit, so only the limits judge those.
-            let rest = if taken.range(..held.id).any(|(_, it)| it.changed > 0) {
-                Some(HoldReason::REST_OF_EDITS)
-            } else {
-                taken.range(..=held.id).any(|(_, it)| it.deleted > 0).then_some(HoldReason::REST_OF_DELETES)
+            let beneath = run.iter().map(|&it| Ok(self.is_beneath(it, rejection)?.then_some(it)));
+            let concerned = beneath.flatten_ok().collect::<Result<Vec<_>>>()?;
+            let Some(first) = concerned.first() else { continue };
+            let Taken(taken) = self.taken_by(rejection, first.author())?;
+            let left = |it: &&HeldCommit| {
+                it.commit.summary.counts().minus(taken.get(&it.id).copied().unwrap_or_default())
             };
-            let added =
-                held.commit.summary.counts().minus(taken.get(&held.id).copied().unwrap_or_default()).added;
-            let has_copies = may_be_copies(added, taken.into_values().sum());
+            let has_copies =
+                may_be_copies(concerned.iter().map(|it| left(it).added).sum(), taken.values().copied().sum());
+            let [first_change, first_deletion] =
+                [|it: &FieldCounts| it.changed, |it: &FieldCounts| it.deleted].map(
+                    |count: fn(&FieldCounts) -> u64| {
+                        taken.iter().find(|(_, it)| count(it) > 0).map(|(id, _)| *id)
+                    },
+                );
             let rule = rejection.held.commit.rules.get::<NamedSaves>()?.unwrap_or_default();
-            let narrowed =
-                rule.narrowed.filter(|_| rejection.targets.contains(&held.id)).map(|(first, saves)| {
-                    if first == held.id.into() { saves } else { SaveSpan { first: 0, last: u32::MAX } }
-                });
-            unheard.push(Unheard { rejection, rest, has_copies, narrowed });
+            for &HeldCommit { id, .. } in concerned {
+                // The operator was shown which overwrites stay in a rejected commit, so only the limits judge those.
+                let rest = match first_change.is_some_and(|it| it < id) {
+                    true => Some(HoldReason::REST_OF_EDITS),
+                    false => first_deletion.is_some_and(|it| it <= id).then_some(HoldReason::REST_OF_DELETES),
+                };
+                let narrowed =
+                    rule.narrowed.filter(|_| rejection.targets.contains(&id)).map(|(first, saves)| {
+                        if first == id.into() { saves } else { SaveSpan { first: 0, last: u32::MAX } }
+                    });
+                unheard.entry(id).or_default().push(Unheard { rejection, rest, has_copies, narrowed });
+            }
         }
         Ok(unheard)
     }
@@ -142,20 +156,29 @@ impl Evidence<'_> {
     /// What rejections with those `marks` at its key make of the commit's `write`.
     pub fn divided(&self, held: &HeldCommit, write: Write, marks: &[Mark]) -> Result<Divided> {
         let effect_of = |it: &Write| (!it.is_idle()).then_some(it.effect);
+        let whole = |left| Divided { left, is_all_gone: false, gone: None, is_over_rejected: false };
         if marks.iter().any(|it| it.withdraws_all_of(held.id)) {
-            return Ok(Divided { gone: effect_of(&write), left: write, is_all_gone: true });
+            return Ok(Divided { gone: effect_of(&write), is_all_gone: true, ..whole(write) });
         }
-        if marks.iter().any(|it| it.targets().contains(&held.id))
-            && let Some(writes) = held.writes_to(self.sight.session, &write.key)?
-            && let standing = writes.standing_despite(marks)
-            && standing < writes.saves.len()
-        {
-            let between = |old, new| Write::new(Update { key: write.key.clone(), old, new }, None);
+        let is_named = marks.iter().any(|it| it.targets().contains(&held.id));
+        let writes = if is_named { held.writes_to(self.sight.session, &write.key)? } else { None };
+        let Some(writes) = writes else { return Ok(whole(write)) };
+        let (standing, key) = (writes.standing_despite(marks), write.key.clone());
+        let mut divided = whole(write);
+        if standing < writes.saves.len() {
+            let between = |old, new| Write::new(Update { key: key.clone(), old, new }, None);
             let kept = writes.state_after(standing)?;
-            let gone = effect_of(&between(kept.clone(), writes.new));
-            return Ok(Divided { gone, left: between(writes.old, kept), is_all_gone: standing == 0 });
+            divided.gone = effect_of(&between(kept.clone(), writes.new.clone()));
+            (divided.left, divided.is_all_gone) = (between(writes.old.clone(), kept), standing == 0);
         }
-        Ok(Divided { gone: None, left: write, is_all_gone: false })
+        let Write { old, new, .. } = &divided.left;
+        divided.is_over_rejected = new.value().is_some()
+            && old != new
+            && divided.left.targets().is_empty()
+            && writes.saves[..standing]
+                .iter()
+                .any(|&save| marks.iter().any(|it| it.withdraws(held.id, save)));
+        Ok(divided)
     }
 
     /// The marks for `key` of those of the `unheard` rejections that are in force.
@@ -237,6 +260,8 @@ pub struct Divided {
     pub is_all_gone: bool,
     /// What the rejected saves had done to the key.
     pub gone: Option<Effect>,
+    /// Whether the value that is left was saved over a rejected save of the same commit, and so may carry that on.
+    pub is_over_rejected: bool,
 }
 
 impl super::Review<'_> {

@@ -55,8 +55,7 @@ impl Evidence<'_> {
         rejections: &[Rejection],
     ) -> Result<Entries> {
         let mut entries = Entries::from_iter(run.iter().map(|held| (held.id, Default::default())));
-        let unheard = run.iter().map(|held| Ok((held.id, self.unheard_by(held, rejections)?)));
-        let unheard = unheard.collect::<Result<BTreeMap<_, _>>>()?;
+        let unheard = self.unheard_by(run, rejections)?;
         let unread =
             counted_by_summary(run).filter(|it| !known.contains_key(&it.id) && unheard[&it.id].is_empty());
         let is_read = |id| unread.map_or(!known.contains_key(&id), |it| it.id != id);
@@ -107,10 +106,11 @@ impl Evidence<'_> {
 
     fn link(&self, held: &HeldCommit, write: Write, unheard: &[Unheard], is_alone: bool) -> Result<Link> {
         let marks = self.marks_in_force(unheard, &write.key)?;
-        let Divided { left: write, is_all_gone, gone } = self.divided(held, write, &marks)?;
+        let Divided { left: write, is_all_gone, gone, is_over_rejected } =
+            self.divided(held, write, &marks)?;
         let follows = !is_all_gone && self.follows_rejected(held, &write, unheard)?;
         let is_an_undo = follows && write.mark.is_none() && self.undoes_rejected(held, &write.key, &marks)?;
-        let follows = follows && !is_an_undo;
+        let follows = is_over_rejected || follows && !is_an_undo;
         let is_void = is_all_gone || is_an_undo || !follows && write.is_idle();
         let doubt = match follows {
             true => Some(HoldReason::FollowsRejected),

@@ -144,6 +144,12 @@ fn revert_some(context: &mut Context, branch: &Branch, which: &Reverting) -> Res
     };
     let lines = || [text()].into_iter().chain(super::review::write_lines(&done.writes)).join("\n");
     context.out.emit(|| show::reverted_row(&done, branch.name()), lines)?;
+    if done.rewritten > 0 {
+        context.out.note(format_args!(
+            "later saves of that commit wrote {} again, and all of their values stay; add those to --saves to take them too",
+            show::count(done.rewritten, "key")
+        ));
+    }
     if done.still_shown > 0 {
         context.out.note(format_args!(
             "another commit made the same edit to {}, so that stays; `larch history KEY` names the commit to revert too",
