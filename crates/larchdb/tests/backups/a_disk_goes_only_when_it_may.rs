@@ -356,3 +356,32 @@ fn a_passing_copy_gives_its_depots_work_and_counts_as_no_copy_of_the_peers() {
     home(&copy).put("draft", "a save that the depot may yet undo").unwrap();
     assert!(matches!(copy.sync_from_copy(&fleet.served.address, Arc::new(drop)), Err(Error::Invalid(_))));
 }
+
+#[test]
+fn a_commit_that_the_depot_has_written_off_still_keeps_its_last_holder() {
+    for role in [Role::Van, Role::Depot] {
+        let fleet = Fleet::with_keys(1);
+        let (lost, later, holder) = (fleet.van("van-1"), fleet.van("van-2"), fleet.join("holder", role));
+        fleet.sync(&holder);
+        let restored = back_up(&fleet);
+        let day = commit_edit(&home(&lost), Edit::put("survey", noise(1, 300_000)));
+        round(&lost, &holder);
+        _ = [&lost, &later].map(|it| fleet.sync(it));
+        if role == Role::Depot {
+            fleet.sync(&holder);
+        }
+        home(&later).put("built on it", "work").unwrap();
+        let served = serve(&restored, &[]);
+        later.sync(&served.address).unwrap();
+        restored.write_off(&[day]).unwrap();
+        if role == Role::Van {
+            holder.set_link_rate("512kbit".parse().unwrap()).unwrap();
+            let _serving = serve(&holder, &[&served.address]);
+            wait(&holder).unwrap();
+        } else {
+            let mut rounds = (0..3).map(|_| round(&holder, &restored));
+            assert!(rounds.any(|it| it.commits_stuck == 0 && it.unconfirmed.except_local().is_empty()));
+        }
+        assert!(larch_core::tables::COMMITS.has(&restored.session().unwrap(), &day).unwrap(), "{role}");
+    }
+}

@@ -247,9 +247,9 @@ pub fn left_after_reply(
     let barred = Gate::open(depot, &session)?.barred()?;
     left.commits = barred.iter().filter(|it| it.is_here && !carried.contains(&it.id)).count() as u64;
     let own = current(&session)?.mainline.ledger;
-    // It may have lost some of the history that both mainlines have.
+    // It may have lost some of this depot's history, or have written some off.
     for &id in outlook.sought.keys() {
-        left.commits += u64::from(own.has_merged(&session, id)? && COMMITS.has(&session, &id)?);
+        left.commits += u64::from(own.lists(&session, id)? && COMMITS.has(&session, &id)?);
     }
     left.is_depot_damaged = outlook.is_damaged;
     // What has come since the round began was not in its first bundle.

@@ -87,6 +87,12 @@ impl Outlook {
         let inventory = maker.inventory()?;
         let lost = inventory.lost_history()?;
         lacking.extend(lost.commits.iter().map(|id| (*id, 0)));
+        // The asker takes a depot's reply to have all of this ledger, which may only be that of a commit here.
+        if maker.duties().merges && request.is_some_and(|it| it.role == Role::Depot) {
+            for gained in contents.ledger_base.gained_since(session, current(session)?.mainline.ledger) {
+                lacking.insert(gained?.0, 0);
+            }
+        }
         for id in lacking.keys().copied().collect_vec() {
             if tables::COMMITS.has(session, &id)? {
                 lacking.remove(&id);
@@ -224,6 +230,10 @@ impl Replica {
                 &LedgerSearch { depot: self, session: &session },
                 maker,
             )?;
+        }
+        if self.duties().merges && is_from_depot {
+            // So the next round carries them, whichever depot begins it.
+            self.note_sought(maker.name(), outlook.sought.clone(), common.mainline)?;
         }
         if self.duties().merges {
             return is_from_depot.then(|| self.note_in_common(maker, common)).transpose().map(|_| false);

@@ -198,7 +198,7 @@ impl Exchange {
     }
 }
 
-/// Those that are not here in any state, and that mainline has not written off.
+/// Those that are not here in any state. One that mainline has written off still merges when it comes, unless it is barred.
 fn absent_among<'a>(
     session: &Session,
     ids: impl IntoIterator<Item = &'a CommitId>,
@@ -206,7 +206,8 @@ fn absent_among<'a>(
     let (commits, mut absent) = (Commits::read(session)?, BTreeSet::new());
     for &id in ids {
         let state = commits.state(id)?;
-        absent.extend((!state.is_here() && !matches!(state, CommitState::WrittenOff { .. })).then_some(id));
+        let is_unwanted = matches!(state, CommitState::WrittenOff { .. }) && commits.has_bar(id)?;
+        absent.extend((!state.is_here() && !is_unwanted).then_some(id));
     }
     Ok(absent)
 }
