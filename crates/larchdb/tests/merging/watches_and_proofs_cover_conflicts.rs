@@ -464,7 +464,8 @@ fn another_crews_work_on_a_mainline_that_is_not_here_fails_no_read() {
     let fleet = Fleet::with_keys(3);
     let behind = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
     home(&fleet.depot).put("news", "1").unwrap();
-    // A clone brings the value, but not the commit.
+    // A clone brings the value, but not a commit that the last backup has.
+    fleet.depot.back_up_anywhere(fleet.dir.path().join("later")).unwrap();
     let van = fleet.van("van-1");
     let id = support::commit_edit(&home(&van), larchdb::Edit::put("d", "1"));
     van.sync(&serve(&behind, &[]).address).ok();

@@ -340,7 +340,8 @@ fn a_ledger_that_cannot_be_made_again_stops_no_collection_or_backup_and_is_sough
     damaged.drop_damaged_spares(&damage).unwrap();
 
     damaged.gc().unwrap();
-    let restored = damaged.back_up("/backup").unwrap();
+    assert!(matches!(damaged.back_up("/backup"), Err(crate::Error::BackupLacksHistory { .. })));
+    let restored = Replica::open_in(damaged.environment().clone(), "/backup".as_ref()).unwrap();
     let refusal = damaged.update_backup("/earlier").map(drop).unwrap_err().to_string();
     assert!(refusal.contains("has lost to damage"), "{refusal}");
     assert_eq!(damaged.verify().unwrap().damaged.len(), 1);
