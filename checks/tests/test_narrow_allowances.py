@@ -21,8 +21,8 @@ def write(time: int, replica: str, value: str, saw: str, **how: object) -> Event
     return Event("write", replica, 0, "cli", time, time + 0.5, sent={"id": time, "puts": puts, **how})
 
 
-def withdrawal(time: int, replica: str, of: int, **how: object) -> Event:
-    return Event("withdraw", replica, 0, "cli", time, time + 0.5, sent={"id": time, "of": of, **how})
+def withdrawal(time: int, replica: str, of: int) -> Event:
+    return Event("withdraw", replica, 0, "cli", time, time + 0.5, sent={"id": time, "of": of})
 
 
 def read(time: int, replica: str, shown: str) -> Event:
@@ -55,11 +55,8 @@ SETTLED_AND_EDITED = [*RIVALS, write(4, "van-3", "D", "BC"), write(5, "van-3", "
 LOST, BACK = "nothing_is_lost", "nothing_comes_back"
 
 CASES = {
-    "a revert leaves a lot's other side, while a crew edits it": Case(
-        [*SETTLED_AND_EDITED, withdrawal(6, "depot", 3, lots=[{"k": ["B", "C"]}])], ["E", "BE"], "CE", BACK
-    ),
-    "a revert leaves the other side of a record with no outline": Case(
-        [*SETTLED_AND_EDITED, withdrawal(6, "depot", 3, lots=[{}])], ["E"], "BE", BACK
+    "a revert leaves the other side of a conflict that a crew has settled": Case(
+        [*SETTLED_AND_EDITED, withdrawal(6, "depot", 3)], ["E"], "BE", BACK
     ),
     "a raw copy has the deletion of the crew's own value": Case(
         [FIRST, EDIT, checkpoint(3, "B"), write(4, "van-1", "-", "B"), raw_restore(6, 5)],

@@ -12,7 +12,6 @@ from checks.harness.sides import (
     ByHttp,
     Gone,
     Refused,
-    States,
     command,
     encoded,
     key_of,
@@ -22,7 +21,7 @@ from checks.harness.sides import (
 )
 from checks.record import Event, Json
 from checks.turmoil.fleet import OUT_OF_DEPOTS_REACH, Fleet
-from checks.turmoil.registers import GROUP_SIZES, RECORDS, SHARED, has_outline, name_of, new_mark, token
+from checks.turmoil.registers import GROUP_SIZES, RECORDS, SHARED, name_of, new_mark, token
 
 ACTIONS = {
     "write": 22,
@@ -139,7 +138,7 @@ class Crew:
             with self.fleet.recording("write", self.replica, face.name, **how) as write:
                 face.save(edits, None if blind else view, resolve=True)
             if alone and (commit := self._run("commit")[-1]["commit"]):
-                self.fleet.revertible.append(made := (write, commit, self.replica))
+                self.fleet.revertible.append(made := (write.sent["id"], commit, self.replica))
                 if blind and chance.random() < 0.6:
                     time.sleep(chance.uniform(0, 3))
                     self._revert(made)
@@ -185,8 +184,8 @@ class Crew:
     def commit(self) -> None:
         with self.writers.held(alone=True):
             self._run("commit")
-            write = self._swap(self._some_keys(), may_delete=False)
-            if commit := self._run("commit", "-m", f"write {write.sent['id']}")[-1]["commit"]:
+            write = self._swap(self._some_keys(), may_delete=False).sent["id"]
+            if commit := self._run("commit", "-m", f"write {write}")[-1]["commit"]:
                 self.fleet.revertible.append((write, commit, self.replica))
 
     def revert(self) -> None:
@@ -196,35 +195,17 @@ class Crew:
             with self.writers.held():
                 self._revert(self.chance.choice(choices))
 
-    def _states_around(self, write: Event) -> States:
-        """What the branch shows of the keys that are named like the write's."""
-        names = {f"{name}/" if name.split("/")[0] in GROUP_SIZES else name[:2] for name in write.sent["puts"]}
-        return {key: sides for name in names for key, sides in self.http.scan(name.encode()).states.items()}
-
-    def _revert(self, made: tuple[Event, str, Replica]) -> None:
-        write, commit, _author = made
-        before = self._states_around(write)
+    def _revert(self, made: tuple[int, str, Replica]) -> None:
         try:
             self.fleet.revertible.remove(made)
         except ValueError:
             return
-        number, lots = (
-            write.sent["id"],
-            [key for key, sides in before.items() if any(map(has_outline, sides))],
-        )
-
-        def lot_sides(states: States) -> Json:
-            shown = self.fleet.registers.read({key: states.get(key, [None]) for key in lots})[0]
-            return {name: sides for name, sides in shown.items() if name in write.sent["puts"]}
-
+        write, commit, _author = made
         with self.fleet.tolerating(self.replica, "invalid", "not_found"):
-            shown = [lot_sides(before)]
-            with self.fleet.recording("withdraw", self.replica, of=number, commit=commit, lots=shown):
+            with self.fleet.recording("withdraw", self.replica, of=write, commit=commit):
                 self._run("revert", commit)
-                with suppress(Gone, Refused):
-                    shown.append(lot_sides(self._states_around(write)))
             if self.chance.random() < 0.4:
-                with self.fleet.recording("pick", self.replica, of=number):
+                with self.fleet.recording("pick", self.replica, of=write):
                     self._run("cherry-pick", commit)
 
     def branch(self) -> None:

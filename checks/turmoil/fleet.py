@@ -141,7 +141,7 @@ class Fleet:
         self.written_off = set[str]()
         """The commits that any operator has written off."""
         self.numbers = itertools.count(1)
-        self.revertible: list[tuple[Event, str, Replica]] = []
+        self.revertible: list[tuple[int, str, Replica]] = []
         """Commits of one write each: that write, the commit and its author."""
         self.wipers: dict[Replica, Callable[[Random], Callable[[], None] | None]] = {}
         """Each wipes its district. If Larch then says that the van may go, it gives the decision to make."""

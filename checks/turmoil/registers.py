@@ -42,10 +42,6 @@ def name_of(key: bytes) -> str:
     return key.decode("latin1")[:40]
 
 
-def has_outline(value: bytes | None) -> bool:
-    return bool(value and value.startswith(b"{") and b'"geometry":' in value)
-
-
 def _mark_in(value: bytes, pattern: bytes) -> str:
     found = re.search(pattern, value)
     return found[1].decode() if found else f"malformed {token(value)}"
