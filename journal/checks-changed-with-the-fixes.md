@@ -302,6 +302,8 @@ The turmoil has three operators, and only the first accepts, by its own list of 
 
 ## A revert that leaves a lot's other side
 
+This allowance hid [a real fault](bugs/L2051-a-revert-brought-back-a-side-that-was-replaced-twice.md), and has been taken out again.
+
 One `turmoil-of-machines` ended with a side that two crews had replaced. The office had reverted one side of a conflict, which left the other, while a crew settled that conflict and then edited the lot again.
 By [rule 16](land-that-moves.md) a revert that changes an outline is a side against each edit that it has not seen. The rule spares the crew's resolution, which had found that outline, but not its next edit.
 The check knew only that a revert brings back what its target replaced.

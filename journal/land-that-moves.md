@@ -1,5 +1,7 @@
 # Land that moves
 
+This is the design of Larch 0.4. [One lot at a time](one-lot-at-a-time.md) has replaced its guesses from values.
+
 **The problem.** A key can come to stand for other land, and three ways of that made no conflict. A renumbering agreed with a rival split ([F592](bugs/F592-renumbering-a-kept-row-doubles-land.md)).
 A revert conflicted with nothing (F560). By field, a sale merged into the lot that had taken its key (F643).
 

@@ -1,5 +1,7 @@
 # Splits and joins
 
+This is the design of Larch 0.4. [One lot at a time](one-lot-at-a-time.md) has replaced its guesses from values.
+
 **The problem.** Two crews split one parcel differently, each in one save. Their deletions agreed, so four children stood on the same land with no conflict.
 
 | Option | Result |

@@ -56,6 +56,8 @@ pub struct Outcome {
     pub joins: bool,
     /// What the row's export showed, if the write opens a conflict.
     pub made_from: Option<Option<Bytes>>,
+    /// The key's splits and joins, if the write joins.
+    pub changes: Option<Changes>,
     /// What a write that does not join does, if it replaces less than the whole value.
     pub effect: Option<Effect>,
     /// It is of the value that the branch shows, which is only a guess there. So it is saved, and changes nothing.
@@ -499,6 +501,7 @@ impl Judge<'_> {
         outcome.is_stale =
             !outcome.disputes_a_move && if writes { value.as_ref() } else { current } != edited.as_ref();
         outcome.write = writes.then_some(value);
+        outcome.changes = (writes && outcome.joins).then(|| self.changes_of(key, origin)).transpose()?;
         outcome.made_from = (writes && !state.is_conflict() && clashes).then(|| base.clone());
         // A row that is edited back to what the export showed is meant too.
         if sifted.receipt != received && !sifted.is_doubtful {

@@ -29,6 +29,14 @@ pub struct Changes {
 }
 
 impl Changes {
+    /// For an edit that joins the key's values, and was `made_from` that record if it opens a conflict.
+    pub fn joining(self, made_from: Option<Option<Bytes>>) -> Effect {
+        match (self.differ(), self.shown) {
+            (true, Some(mut shown)) => Effect::JoinsLate(made_from, shown.pop()),
+            _ => Effect::Joins(made_from),
+        }
+    }
+
     fn differ(&self) -> bool {
         self.shown.iter().flatten().next_back() != self.now.last()
     }
@@ -63,6 +71,19 @@ impl FileEdit<'_> {
     pub fn meet(&self, state: &State, changes: impl Fn() -> Result<Changes>) -> Result<Meeting> {
         let (base, edited, current) = (self.base, self.edited, state.value());
         let is_overtaken = edited != base && current != base;
+        // Its deletion would pass for the side of the change that freed the key.
+        if is_overtaken
+            && edited.is_none()
+            && state.is_conflict()
+            && state.holds(&None)
+            && changes()?.differ()
+        {
+            return Err(crate::Error::Invalid(
+                "the file deletes a lot that has been split, joined or renumbered since, and is in conflict; resolve \
+                 that first, as `larch conflicts` lists it"
+                    .into(),
+            ));
+        }
         let is_gone_already = is_overtaken && edited.is_none() && *state == State::Settled(None);
         if is_gone_already && !self.may_be_repeat && changes()?.differ() {
             // The lot lives on under other keys, so the two deletions only seem to agree.

@@ -139,7 +139,10 @@ impl<'a> Tally<'a> {
             sorter.push(Edit::put(key.clone(), encode(&receipt)))?;
         }
         let effect = if outcome.joins {
-            Effect::Joins(outcome.made_from)
+            match outcome.changes {
+                Some(changes) => changes.joining(outcome.made_from),
+                None => Effect::Joins(outcome.made_from),
+            }
         } else {
             outcome.effect.unwrap_or(Effect::Replaces)
         };

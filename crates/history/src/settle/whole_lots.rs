@@ -17,6 +17,8 @@ pub struct LotRole {
     pub starts_a_use: bool,
     /// Under rule 18, it withdraws a write that has lineage.
     pub takes_a_use_back: bool,
+    /// It does so for a reviewer, so the lot was never in mainline.
+    pub rejects: bool,
     /// What it withdraws is a lineage.
     pub is_of_lineage: bool,
 }
@@ -55,14 +57,15 @@ pub fn with_strays(
     let claims = outermost(case, cells, &cells.iter().flatten().copied().filter(is_a_stray).collect(), &[])?;
     let Verdict { state, mut writers, has_nameless_side } = without;
     let takers = strays.values().unique().map(|&taker| &case.acts[taker]);
+    let is_rejected = takers.clone().any(|it| it.lot.rejects);
     let mut sides = match &state {
         State::Conflict(sides) => sides.to_vec(),
         State::Settled(value) => takers.map(|it| Side::by(value.clone(), &it.author, it.id)).collect(),
     };
     for Claim { act, side, .. } in claims.iter().map(|&claim| &case.claims[claim]) {
         let Some(act) = act.map(|act| &case.acts[act]) else { continue };
-        // Both remove the key, but only one means its land to go.
-        if state == State::Settled(None) && act.is_a_deletion() && !act.lot.has_lineage {
+        // Both remove the key, but only one means its land to go. A rejected record must not show even as a side.
+        if state == State::Settled(None) && act.is_a_deletion() && !act.lot.has_lineage && !is_rejected {
             sides.push(Side { value: act.old.value().cloned(), authors: Vec::new(), ..side.clone() });
         }
         sides.push(side.clone());

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::{Lineage, Succession, Use, lineage_key};
+use super::{Lineage, Succession, Use, lineage_key, name_of_side};
 use crate::{Result, State};
 
 #[derive(Clone, Default)]
@@ -99,6 +99,12 @@ impl Family {
 
     pub fn sides(&self, key: &str) -> &[Lineage] {
         self.lineages.get(key).map_or(&[], |sides| sides)
+    }
+
+    /// The use for which a file has written that side of the key's record, if one has.
+    pub fn late_use(&self, key: &str, side: &Option<Bytes>) -> Option<Use> {
+        let mut noted = self.sides(key).iter().filter(|it| !it.late_sides.is_empty());
+        noted.find_map(|it| it.late_sides.get(&name_of_side(side))).cloned()
     }
 
     /// The changes that free or fill the key.

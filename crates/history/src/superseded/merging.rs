@@ -8,7 +8,7 @@ use crate::reader::KeyReader;
 use crate::rules::{MovedLand, Successions, WholeLots};
 use crate::saves::CarriesSaves;
 use crate::settle::{Act, Kind, LandMove, LotRole};
-use crate::{CommitId, HeldCommit, Mark, Result, Sight, State, Stint};
+use crate::{CommitId, HeldCommit, Mark, Purpose, Result, Sight, State, Stint};
 
 /// A write that may lose or double land, depending on the key's other writes.
 #[derive(Clone, Copy)]
@@ -106,6 +106,7 @@ pub fn lot_role(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Resu
     } else if let Ok(key) = str::from_utf8(key) {
         let mark = || Mark::of(sight.session, held.marks, &lineage_key(key));
         role.takes_a_use_back = is_of_lineage || mark()?.is_some_and(|it| !it.targets().is_empty());
+        role.rejects = role.takes_a_use_back && Purpose::of(&held.commit).rejected().is_some();
     }
     Ok(role)
 }

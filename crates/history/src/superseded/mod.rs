@@ -53,6 +53,10 @@ fn is_a_feature(value: &Bytes) -> bool {
     members.iter().any(|(name, text)| name == "type" && text.as_ref() == b"\"Feature\"")
 }
 
+fn name_of_side(side: &Option<Bytes>) -> String {
+    hex::encode(&digest("larch late side", side).0[..8])
+}
+
 pub fn too_large() -> Error {
     Error::Invalid(format!(
         "a split or join may have {} MiB of records, counted once for each old key; make it in several steps",
@@ -196,6 +200,10 @@ pub struct Lineage {
     /// split, and so conflicts with a split by somebody who has not heard.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     related: BTreeSet<String>,
+    /// While the record is in conflict: the sides that a file wrote for another use of the key, by their digests. No
+    /// commit shows what such a file had seen.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    late_sides: BTreeMap<String, Use>,
     /// Counts the rulings that changed the record, and nothing else here. They too must conflict with what they had not
     /// heard of.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -258,12 +266,22 @@ impl Lineage {
 
     /// It is inside a list, so that merging by field never mixes two.
     pub fn value(&self) -> Option<Bytes> {
-        let is_empty = self.last_id().is_none() && self.overruled.is_empty() && self.related.is_empty();
+        let is_empty = self.last_id().is_none()
+            && self.overruled.is_empty()
+            && self.related.is_empty()
+            && self.late_sides.is_empty();
         (!is_empty).then(|| self.to_bytes())
+    }
+
+    /// Notes that a file has written `side` for that use of the key.
+    pub fn with_late_side(mut self, side: &Option<Bytes>, used: Use) -> Lineage {
+        self.late_sides.insert(name_of_side(side), used);
+        self
     }
 
     /// The lineage of `key`, once `change` has been made.
     pub fn then(mut self, key: &str, change: &Succession) -> Lineage {
+        self.late_sides.clear();
         match change.parents().next() {
             Some(parent) if change.before(key).is_none() => {
                 let (id, parent, after) = (change.id.clone(), parent.clone(), self.changes.len());

@@ -64,7 +64,11 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             if stood != stands || is_shown(change) && !is_shared(&change.id) {
                 keys.extend(change.keys().map(String::as_str));
             }
-            if stood && !stands && !is_shown(change) {
+            let is_told_whole = sides.iter().any(|side| side.changes.iter().any(|it| it.id == change.id));
+            if !stood && stands && !self.finds_its_parents(&before, change)? {
+                return Err(cannot_stand(key));
+            }
+            if stood && !stands && !is_told_whole {
                 self.dropped.insert(format!("the change by which {}", change.in_words()));
             }
         }
@@ -99,7 +103,9 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         let settled = now.filter(|_| !lineage.is_conflict());
         for found in uses.into_iter().filter(|found| settled.as_ref() != Some(found)) {
             if found.is_some() && family.maker(found).is_none() {
-                return Err(cannot_stand(key));
+                chosen.as_ref().map_or(Ok(()), |_| Err(cannot_stand(key)))?;
+                self.dropped.insert(format!("the deletion of {key}, which was a piece of an undone change"));
+                continue;
             }
             let side = family.lineage_to(key, found);
             let last = |side: &Lineage| family.known(key, side.last_id());
@@ -108,7 +114,39 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
                 self.writes.insert(lineage_key(key), lineage.clone());
             }
         }
+        if let ([only], false) = (family.sides(key), lineage.is_conflict())
+            && !only.late_sides.is_empty()
+        {
+            let cleared = Lineage { late_sides: BTreeMap::new(), ..only.clone() };
+            self.writes.insert(lineage_key(key), State::Settled(cleared.value()));
+        }
         Ok(())
+    }
+
+    /// Whether a change that is to stand again would bring back no edit that was reverted with it, and hide no later one.
+    fn finds_its_parents(&self, family: &Family, change: &Succession) -> Result<bool> {
+        let is_reverted =
+            |key: &String| family.sides(key).iter().any(|side| side.reverted.contains(&change.id));
+        for key in change.parents().filter(|key| is_reverted(key)) {
+            let found = family.use_before(change, key);
+            let is_there = family.maker(&found).is_none_or(|maker| family.stands(maker));
+            let rival = family.enders(key, &found).find(|it| family.stands(it));
+            let has_it = match rival {
+                Some(rival) => rival.before(key) == change.before(key),
+                None if is_there => {
+                    let mut own = Vec::new();
+                    for side in self.state(key.as_bytes())?.values() {
+                        own.extend(self.uses_of(family, key, side)?.contains(&found).then(|| side.clone()));
+                    }
+                    own.is_empty() || own.contains(&change.before(key))
+                }
+                None => true,
+            };
+            if !has_it {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn uses_of(&self, family: &Family, key: &str, value: &Option<Bytes>) -> Result<BTreeSet<Use>> {
@@ -176,6 +214,13 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         }
         let reverted = sides.iter().flat_map(|side| &side.reverted).filter(|id| family.fallen.contains(*id));
         lineage.reverted = reverted.cloned().collect();
+        let record = self.state(key.as_bytes())?;
+        for side in record.values().filter(|_| record.is_conflict() || !is_decided) {
+            lineage = family
+                .late_use(key, side)
+                .into_iter()
+                .fold(lineage, |it, late| it.with_late_side(side, late));
+        }
         let state = match sides {
             [only] if is_decided => {
                 lineage.retold = only.retold;
@@ -248,7 +293,7 @@ impl Decision<'_> {
 
 fn cannot_stand(key: &str) -> Error {
     Error::Invalid(format!(
-        "that side of {key:?} rests on a change that was undone, or that has lost a conflict over another record; copy \
+        "that side of {key:?} rests on work that was taken back, or that has lost a conflict over another record; copy \
          what you need from it, and choose another side"
     ))
 }

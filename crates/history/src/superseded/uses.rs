@@ -15,7 +15,7 @@ use super::{Lineage, Succession, Use, is_a_feature, is_same_land, lineage_key};
 use crate::past::{self, Past};
 use crate::reader::KeyReader;
 use crate::settle::{Act, is_a_disputed_deletion};
-use crate::{BranchHead, CommitId, HeldCommit, Mark, Result, Sight, State, Update, Writers, is_on_a_depot};
+use crate::{BranchHead, CommitId, HeldCommit, Result, Sight, State, Update, Writers, is_on_a_depot};
 
 /// Answers for one branch.
 pub struct Uses<'a> {
@@ -172,7 +172,10 @@ impl Trail<'_> {
         let old = sealed.state(nodes, self.key.as_bytes())?;
         let mut found = BTreeSet::new();
         for value in sides_like(&state, value) {
-            found.extend(if old == state || state.is_conflict() && old.holds(value) {
+            let late = self.family.late_use(self.key, value);
+            found.extend(if let Some(late) = late.filter(|_| value.is_some() || !old.holds(value)) {
+                [late].into()
+            } else if old == state || state.is_conflict() && old.holds(value) {
                 self.in_state(&old, value, Act::DRAFT)?
             } else {
                 let update = Update { key: Bytes::new(), old: old.clone(), new: state.clone() };
@@ -187,6 +190,13 @@ impl Trail<'_> {
     fn in_state(&self, state: &State, value: &Option<Bytes>, viewer: CommitId) -> Result<BTreeSet<Use>> {
         let (seen, mut found) = (self.seen_by(viewer)?, BTreeSet::new());
         for value in sides_like(state, value) {
+            // A file's deletion may agree with a split's.
+            if let Some(late) = self.family.late_use(self.key, value) {
+                found.insert(late);
+                if value.is_some() {
+                    continue;
+                }
+            }
             let labels =
                 state.sides(None).into_iter().filter(|it| it.value == *value).flat_map(|it| it.commits);
             let labels = labels.collect_vec();
@@ -215,28 +225,10 @@ impl Trail<'_> {
         (lineage, wrote): (&State, bool),
         value: &Option<Bytes>,
     ) -> Result<BTreeSet<Use>> {
-        let (sight, key) = (&self.uses.sight, self.key);
+        let key = self.key;
         // A disputed deletion has the record that it found as a side.
         if act.is_a_deletion() && value.is_some() {
             return self.in_state(&act.old, value, act.id);
-        }
-        // A file's edit names the record that its row had shown, which may be of an earlier use.
-        let mark = (act.id != Act::DRAFT)
-            .then(|| Mark::of(sight.session, sight.commit(act.id)?.marks, key.as_bytes()));
-        let made_from = match mark.transpose()?.flatten() {
-            _ if wrote => None,
-            Some(Mark::Restate(_)) if !act.old.is_conflict() => Some(act.old.value().cloned()),
-            _ => act.new.base().filter(|base| act.adds_sides() && !act.old.holds(base)),
-        };
-        if let Some(base) = made_from {
-            let was_written =
-                self.seen_by(act.id)?.iter().any(|it| it.targets.is_empty() && it.new.holds(&base));
-            let matches = matching(self.family, key, &base);
-            match (was_written, matches.is_empty()) {
-                (_, false) if base.is_some() => return Ok(matches),
-                (true, _) => return self.in_state(&State::Settled(base.clone()), &base, act.id),
-                _ => {}
-            }
         }
         let uses = lineage.values().map(|side| Lineage::read(side.as_ref()).last_id().cloned());
         let uses = BTreeSet::from_iter(uses);
@@ -305,8 +297,12 @@ fn by_values(family: &Family, key: &str, state: &State, value: &Option<Bytes>) -
     let before_now = family.maker(&now).map(|last| family.use_before(last, key));
     let mut found = BTreeSet::new();
     for side in sides_like(state, value) {
-        let mut uses = matching(family, key, side);
-        if is_a_disputed_deletion(state) && side.is_none() {
+        let late = family.late_use(key, side);
+        let mut uses = late.clone().map_or_else(|| matching(family, key, side), |late| [late].into());
+        if late.is_some() {
+            found.append(&mut uses);
+            continue;
+        } else if is_a_disputed_deletion(state) && side.is_none() {
             uses.extend(state.values().flat_map(|record| by_values_of_record(family, key, state, record)));
         } else if side.is_none()
             && uses.iter().any(|it| family.maker(it).is_some_and(|it| !family.stands(it)))

@@ -15,9 +15,9 @@ use crate::files::a_working_copy_saves_just_its_edits::{Work, copy, depot_with};
 use crate::review::a_decision_takes_back_just_what_was_meant::reject_saves;
 use crate::support::*;
 
-type Pieces<'a> = [(&'a str, Range<u64>)];
+pub type Pieces<'a> = [(&'a str, Range<u64>)];
 
-fn parcel(lot: &str, metres: &Range<u64>) -> String {
+pub fn parcel(lot: &str, metres: &Range<u64>) -> String {
     let geometry = json!({"coordinates": [[metres.start, 0], [metres.end, 0]], "type": "LineString"});
     json!({"geometry": geometry, "properties": {"lot": lot, "owner": "Ines", "use": "wood"}, "type": "Feature"}).to_string()
 }
@@ -40,31 +40,31 @@ fn parcels(branch: &Branch) -> Vec<(String, Vec<Option<Bytes>>)> {
     all.filter(|(key, _)| !key.ends_with(LINEAGE_SUFFIX)).collect()
 }
 
-fn strips(branch: &Branch) -> Vec<(String, Range<u64>)> {
+pub fn strips(branch: &Branch) -> Vec<(String, Range<u64>)> {
     let shown = parcels(branch)
         .into_iter()
         .map(|(key, sides)| (key, metres_of(sides.last().unwrap().as_ref().unwrap())));
     shown.sorted_by_key(|(_, metres)| metres.start).collect()
 }
 
-fn map(branch: &Branch) -> String {
+pub fn map(branch: &Branch) -> String {
     assert_eq!(open(branch), [""; 0]);
     strips(branch).iter().map(|(key, metres)| format!("{key}={metres:?}")).join(" ")
 }
 
 /// The keys in conflict. A star stands for the ending of lineage.
-fn open(branch: &Branch) -> Vec<String> {
+pub fn open(branch: &Branch) -> Vec<String> {
     let all = states(&branch.snapshot().unwrap()).into_iter().filter(|(_, sides)| sides.len() > 1);
     all.map(|(key, _)| String::from_utf8_lossy(&key).replace(LINEAGE_SUFFIX, "*")).collect()
 }
 
-fn resolve(branch: &Branch, key: &str, side: usize) -> larchdb::Result<()> {
+pub fn resolve(branch: &Branch, key: &str, side: usize) -> larchdb::Result<()> {
     let key = key.replace('*', LINEAGE_SUFFIX);
     branch.resolve((&key[..]..=&key[..]).into(), &Choice::Side(side)).map(drop)
 }
 
 /// Keeps the side that has `text`, or with an empty one the deletion.
-fn keep(branch: &Branch, key: &str, text: &str) {
+pub fn keep(branch: &Branch, key: &str, text: &str) {
     let sides = &states(&branch.snapshot().unwrap())[key.replace('*', LINEAGE_SUFFIX).as_bytes()];
     let has_it = |side: &Option<Bytes>| {
         side.as_ref().map_or(text.is_empty(), |it| String::from_utf8_lossy(it).contains(text))
@@ -72,11 +72,11 @@ fn keep(branch: &Branch, key: &str, text: &str) {
     resolve(branch, key, sides.iter().position(has_it).unwrap()).unwrap();
 }
 
-fn supersede(branch: &Branch, old: &[&str], new: &Pieces) {
+pub fn supersede(branch: &Branch, old: &[&str], new: &Pieces) {
     branch.supersede(old, new.iter().map(|(key, metres)| (key, parcel(key, metres)))).unwrap();
 }
 
-fn sell(branch: &Branch, key: &str, owner: &str) {
+pub fn sell(branch: &Branch, key: &str, owner: &str) {
     let mut feature: Value = text(&branch.snapshot().unwrap(), key).unwrap().parse().unwrap();
     feature["properties"]["owner"] = owner.into();
     branch.put(key, feature.to_string()).unwrap();
@@ -98,7 +98,7 @@ impl Work {
 }
 
 /// With a branch that has not seen what `main` does next.
-fn road() -> (tempfile::TempDir, Replica, Branch, Branch) {
+pub fn road() -> (tempfile::TempDir, Replica, Branch, Branch) {
     let lots = [("7", 0..8), ("8", 8..16), ("9", 16..24)];
     let (dir, depot) = depot_with(lots.map(|(key, metres)| (key.into(), parcel(key, &metres))));
     depot.integrate().unwrap();
@@ -274,7 +274,7 @@ fn endings(story: impl Fn(&Replica, &Branch, &Branch)) -> Vec<String> {
     (0..24).filter_map(ending).sorted().dedup().collect()
 }
 
-fn settle_blindly(depot: &Replica, random: &mut ChaCha8Rng) -> String {
+pub fn settle_blindly(depot: &Replica, random: &mut ChaCha8Rng) -> String {
     let (main, mut choices) = (home(depot), String::new());
     for _ in 0..400 {
         let Some(key) = open(&main).into_iter().choose(random) else { return choices };
@@ -288,7 +288,7 @@ fn settle_blindly(depot: &Replica, random: &mut ChaCha8Rng) -> String {
     panic!("the conflicts never end:{choices}");
 }
 
-fn is_whole(branch: &Branch) -> bool {
+pub fn is_whole(branch: &Branch) -> bool {
     strips(branch).into_iter().flat_map(|(_, metres)| metres).eq(0..24)
 }
 

@@ -1,5 +1,6 @@
 //! Larch 0.2 resolves a lineage like any key, and leaves the pieces of every side.
 
+use itertools::Itertools;
 use larch_history::Rules;
 use larch_history::superseded::lineage_key;
 
@@ -46,6 +47,15 @@ fn a_resolution_by_0_2_counts_only_against_splits_from_before_the_rule() {
             let main = main_of(&fleet.depot);
             assert_eq!((main.conflict_count(), main.land().unwrap()), (0, Land::default()));
             assert_eq!(["7E", "7N"].map(|key| main.contains(key).unwrap()), [true, false]);
+        } else {
+            // Its pieces have a lineage here, as those of 0.3 had not.
+            let pieces = ["7E", "7W", "7N", "7S"];
+            home(&fleet.depot).save(pieces.map(|key| crate::Edit::delete(lineage_key(key)))).unwrap();
+            let leftovers = home(&fleet.depot).snapshot().unwrap().leftovers().unwrap();
+            assert!(
+                pieces.chunks(2).any(|losers| leftovers.iter().eq(losers.iter().sorted())),
+                "{leftovers:?}"
+            );
         }
     }
 }

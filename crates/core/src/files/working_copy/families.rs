@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use larch_formats::fit::Place;
 use larch_geopackage::{Edit, Stashed};
 use larch_history::superseded::{Entries, Lineage, Succession, is_same_land, lineage_key};
@@ -123,7 +124,7 @@ impl Plan<'_> {
         }
         let version = self.report.saved.clone();
         let (mut from, mut into) = (Entries::default(), Entries::default());
-        let mut lineages = BTreeMap::new();
+        let mut lineages = BTreeMap::<String, (Lineage, Effect)>::new();
         for Edit { key, edited, .. } in children {
             let value = Stashed::read(self.writes.get(key.as_bytes()).map_or(edited, |(value, _)| value))?;
             into.0.extend(value.map(|value| (key.clone(), value)));
@@ -154,8 +155,20 @@ impl Plan<'_> {
                 }
                 Some((planned, _)) => (Stashed::read(planned)?, Effect::Replaces),
                 None => match version.state(lineage_key(&key))? {
+                    // Other work has filled the key meanwhile.
+                    State::Settled(value) if value.is_some() && version.contains(&key)? => (
+                        Lineage::when_last_free(&key, |key| version.state(key))?.value(),
+                        Effect::Joins(None),
+                    ),
                     State::Settled(value) => (value, Effect::Replaces),
-                    disputed => (disputed.value().cloned(), Effect::Joins(None)),
+                    // The side that goes with what the crew saw of the parents.
+                    disputed => {
+                        let seen = BTreeSet::from_iter(lineages.values().flat_map(|(it, _)| it.ids()));
+                        let shared = |side: &&Option<Bytes>| {
+                            Lineage::read(side.as_ref()).ids().filter(|id| seen.contains(id)).count()
+                        };
+                        (disputed.values().max_by_key(shared).cloned().flatten(), Effect::Joins(None))
+                    }
                 },
             };
             lineages.insert(key, (Lineage::read_whole(lineage.as_ref())?, effect));

@@ -81,7 +81,7 @@ impl<'a> Plan<'a> {
         for edit in found
             .edits
             .iter()
-            .filter(|edit| matches!(self.writes.get(edit.key.as_bytes()), Some((_, Effect::Joins(_)))))
+            .filter(|edit| self.writes.get(edit.key.as_bytes()).is_some_and(|(_, effect)| effect.joins()))
         {
             edit.doubt.inspect(|doubt| doubts.entry(*doubt).or_default().add(edit.key.as_bytes()));
         }
@@ -107,9 +107,11 @@ impl<'a> Plan<'a> {
     }
 
     fn write_stashed(&mut self, key: Bytes, value: Option<Stashed>, effect: Effect) {
-        let joins = matches!(effect, Effect::Joins(_));
+        let joins = effect.joins();
         let earlier = self.writes.insert(key.clone(), (value, effect));
-        self.report.joined.extend((joins && !matches!(earlier, Some((_, Effect::Joins(_))))).then_some(key));
+        self.report
+            .joined
+            .extend((joins && !earlier.is_some_and(|(_, effect)| effect.joins())).then_some(key));
     }
 
     fn choose(&mut self, choice: &Choice) -> Result<()> {
@@ -140,7 +142,7 @@ impl<'a> Plan<'a> {
         }
         let state = self.report.saved.state(key)?;
         let planned = self.writes.get(key.as_bytes());
-        let replaces = planned.is_some_and(|(_, effect)| !matches!(effect, Effect::Joins(_)));
+        let replaces = planned.is_some_and(|(_, effect)| !effect.joins());
         if replaces && (state.is_conflict() || !copies.was_uploaded) {
             return Ok(());
         }
@@ -200,9 +202,14 @@ impl<'a> Plan<'a> {
             (_, None) => self.report.deleted += 1,
             _ => self.report.changed += 1,
         }
+        // A split or join has a lineage of its own to say what it was made on.
+        let joining = |made_from| match is_whole {
+            true => Ok(Effect::Joins(made_from)),
+            false => changes().map(|it: Changes| it.joining(made_from)),
+        };
         let effect = match state.is_conflict() {
-            true => Effect::Joins(None),
-            false if (clashes || is_doubted) && !is_chosen => Effect::Joins(Some(base)),
+            true => joining(None)?,
+            false if (clashes || is_doubted) && !is_chosen => joining(Some(base))?,
             false if is_chosen => Effect::Replaces,
             false => effect,
         };

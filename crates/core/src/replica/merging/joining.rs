@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_history::superseded::Use;
 use larch_history::{Change, CommitId, Side, State, Update, Version};
 use larch_records::streams::batches;
 use larch_tree::{Difference, Edit, KeyRange};
 
 use super::restating::Restated;
 use crate::Result;
-use crate::replica::superseding::{Settled, with_rulings};
+use crate::replica::superseding::{Settled, with_late_sides, with_rulings};
 use crate::replica::{Branch, HeadEdit, Policy, Snapshot};
 
 /// What a write does to the values that its key has.
@@ -17,11 +18,19 @@ pub enum Effect {
     /// It joins them, unless it is among them. One that opens a conflict may give the value that it was made from,
     /// which is then the base. Joining that very value to an absent key means that it should go.
     Joins(Option<Option<Bytes>>),
+    /// The same, for one that was made on another lot than the key now stands for.
+    JoinsLate(Option<Option<Bytes>>, Use),
     /// It was made from an older value, and writes only the fields in which it differs from `unedited`. That is the
     /// key's value, less any of these edits that other work has made too.
     EditsFields {
         unedited: Option<Bytes>,
     },
+}
+
+impl Effect {
+    pub fn joins(&self) -> bool {
+        matches!(self, Effect::Joins(_) | Effect::JoinsLate(..))
+    }
 }
 
 impl Branch {
@@ -92,14 +101,22 @@ impl HeadEdit<'_> {
         let is_open = |key: &Bytes| before.conflicts.get_unloaded(nodes, key).map(|entry| entry.is_some());
         let (mut restated, bounds) = (self.restated()?, self.bounds());
         let sameness = Policy::read(nodes)?.sameness();
+        let mut late = Vec::new();
         let states = sorted.map(|edit| {
             let (Edit { key, value }, effect) = edit?;
             bounds.require_key(&key)?;
-            if let Effect::Joins(made_from) = effect {
+            let used = if let Effect::JoinsLate(_, used) = &effect { Some(used.clone()) } else { None };
+            if let Effect::Joins(made_from) | Effect::JoinsLate(made_from, _) = effect {
                 let found = before.state(nodes, &key)?;
                 let (value, base) = (sameness.as_spelt_in(&found, &value), made_from.or(found.base()));
                 restated.note(&key, &value)?;
                 let disputes_a_move = found == State::Settled(None) && base.as_ref() == Some(&value);
+                let sides = [Some(value.clone()), disputes_a_move.then_some(None)].into_iter().flatten();
+                late.extend(
+                    used.iter()
+                        .cartesian_product(sides.collect_vec())
+                        .map(|(used, side)| (key.clone(), side, used.clone())),
+                );
                 let joined = found.joined(&value, self.replica.name()).with_base(base);
                 return Ok((key, if disputes_a_move { joined.with_authors_exchanged() } else { joined }));
             }
@@ -113,6 +130,7 @@ impl HeadEdit<'_> {
             Ok((key, State::Settled(value)))
         });
         let after = with_rulings(self, before.apply(nodes, states)?, Settled::ByValue)?.version;
+        let after = with_late_sides(self, after, late)?;
         self.save_with_joins(after, restated)
     }
 

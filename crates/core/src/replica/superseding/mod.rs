@@ -12,7 +12,7 @@ pub use larch_history::superseded::Land;
 use larch_history::superseded::{Entries, Lineage, Succession, Uses, lineage_key, parent_of};
 use larch_tree::KeyRange;
 use rayon::prelude::*;
-pub(super) use rulings::{Ruled, Settled, with_rulings};
+pub(super) use rulings::{Ruled, Settled, with_late_sides, with_rulings};
 pub(super) use taking_back::{Withdrawn, record_revert, resolves_a_lineage, withdrawn_by};
 
 use super::{Branch, Snapshot};

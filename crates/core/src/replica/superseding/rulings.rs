@@ -1,8 +1,9 @@
 //! What a save must also write, if it settles a conflict over a split or join.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use larch_history::superseded::{Lineage, Ruling, Uses, lineage_key, parent_of};
+use bytes::Bytes;
+use larch_history::superseded::{Lineage, Ruling, Use, Uses, lineage_key, parent_of};
 use larch_history::{State, Version};
 use larch_tree::{Difference, KeyRange};
 
@@ -57,6 +58,26 @@ pub fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Result<Rul
     // A child of Larch 0.4 may have a key that is too long for a lineage.
     let writes = ruling.writes.into_iter().filter(|(key, _)| key.len() <= crate::MAX_KEY);
     Ok(Ruled { version: after.apply(session, writes.map(Ok))?, dropped: ruling.dropped })
+}
+
+/// `version`, with a note in the lineage of each key that the side was written for that use.
+pub fn with_late_sides(
+    edit: &HeadEdit,
+    version: Version,
+    late: Vec<(Bytes, Option<Bytes>, Use)>,
+) -> Result<Version> {
+    let mut states = BTreeMap::<Bytes, State>::new();
+    for (lot, side, used) in late {
+        let key = lineage_key(&String::from_utf8_lossy(&lot));
+        if edit.bounds().require_key(&key).is_err() || !version.state(&edit.session, &lot)?.is_conflict() {
+            continue;
+        }
+        let stored = states.remove(&key).map_or_else(|| version.state(&edit.session, &key), Ok)?;
+        let noted = Lineage::read_whole(stored.value())?.with_late_side(&side, used).value();
+        let joined = stored.is_conflict().then(|| stored.joined(&noted, edit.replica.name()));
+        states.insert(key, joined.unwrap_or(State::Settled(noted)));
+    }
+    version.apply(&edit.session, states.into_iter().map(Ok))
 }
 
 /// The caller's own value for a key settles any doubt that the ruling has there, but may not contradict it.

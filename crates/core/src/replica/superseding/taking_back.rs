@@ -188,8 +188,10 @@ impl HeadEdit<'_> {
                     || picked.touches(&session, &[lineage])? == [true])
             {
                 let now = working.state(&session, &key)?;
+                // A write that only joins has its new value as its old one.
+                let found = if old == new { picked.before.state(&session, &key)? } else { old.clone() };
                 let is_its_land = |side: &Option<Bytes>| {
-                    old.values().any(|it| is_same_land(it, side)) || side.is_some() && new.holds(side)
+                    found.values().any(|it| is_same_land(it, side)) || side.is_some() && new.holds(side)
                 };
                 if !now.values().all(is_its_land) {
                     return Err(refusal(lot));
