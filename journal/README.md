@@ -151,6 +151,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Exporting in parts](exporting-in-parts.md)
 - [Knowing which keys were deleted](knowing-which-keys-were-deleted.md)
 - [Land that moves](land-that-moves.md)
+- [Edits in files](edits-in-files.md)
 - [One rule for files with no stamps](files-with-no-stamps.md)
 - [Proof in working copies](proof-in-working-copies.md)
 - [Records from CSV and GeoJSON](records-from-files.md)

@@ -257,8 +257,10 @@ impl WorkingCopy {
         self.doubt_edits_of_unseen_work(&mut found, &copied)?;
         found.edits.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         for edit in &mut found.edits {
-            if let Some(id) = edit.base_id.filter(|_| edit.base.is_some() && origins.contains_key(&edit.key))
-            {
+            // It may have been drawn under the key that another row has left.
+            let is_of_another = origins.contains_key(&edit.key)
+                || (edit.unlabelled.is_some() && offspring.contains_key(&edit.key));
+            if let Some(id) = edit.base_id.filter(|_| edit.base.is_some() && is_of_another) {
                 // A frame that goes on editing a feature which it renumbered still has the old label.
                 let [base, edited] = edit.records()?.map(Option::unwrap_or_default);
                 let has_other_outline = Place::changed(&base, &edited).iter().any(Place::is_outline);

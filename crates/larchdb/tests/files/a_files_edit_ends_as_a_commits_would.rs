@@ -5,10 +5,10 @@ use std::fs::File;
 
 use itertools::Itertools;
 use larchdb::files::{Extent, IfStale, ImportOptions};
-use larchdb::{Branch, Edit, Replica, State};
+use larchdb::{Branch, Edit, LINEAGE_SUFFIX, Replica, State};
 
 use crate::files::a_file_replaces_only_what_its_writer_saw::{export, fleet_with, read};
-use crate::files::a_working_copy_saves_just_its_edits::{Work, cells, copy, lot};
+use crate::files::a_working_copy_saves_just_its_edits::{Work, cells, copy, lot, six_lots};
 use crate::support::*;
 
 /// Each lot lies at its own `x`. Without an outline, a field says where.
@@ -251,4 +251,14 @@ fn an_imported_edit_that_the_file_takes_back_is_in_doubt_on_another_replica() {
             [Some(lot("a", due, "wood")), Some(lot("b", "Wen", "wood"))]
         );
     }
+}
+
+#[test]
+fn a_renumbering_is_recorded_though_a_new_lot_takes_the_old_number() {
+    let (_dir, work) = six_lots();
+    let other = work.copied("other");
+    work.set("a", "lot", "x").sql("INSERT INTO work (lot, owner, use) VALUES ('a', 'Wen', 'pond')").checkin();
+    let lineage = work.branch.snapshot().unwrap().get(format!("a{LINEAGE_SUFFIX}")).unwrap().unwrap();
+    assert!(str::from_utf8(&lineage).unwrap().contains(r#""x":"#));
+    assert_eq!(other.set("a", "owner", "Omar").checkin().joined[0], "a");
 }

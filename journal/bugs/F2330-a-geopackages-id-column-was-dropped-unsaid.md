@@ -1,0 +1,11 @@
+# F2330: A GeoPackage's `id` column was dropped unsaid
+
+**Found by** an independent test.
+
+**How it showed.** GDAL had made the property `id` the primary key.
+
+**Cause.** Any integer primary key was taken for the rows' numbers.
+
+**Fix.** In an export it is the field `id`, if the table has one. In other files a note names it.
+
+**Test.** `a_primary_key_that_may_be_data_is_read_or_named`, in `crates/larchdb/tests/files/ordinary_files_are_read_rightly.rs`.

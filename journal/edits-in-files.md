@@ -1,0 +1,43 @@
+# Edits in files
+
+**The problem.** Imports and check-ins each merged a row with the branch by values, and saved the result as a write that had seen the branch. So the same edits ended right if a crew checked in before it synced, and wrong if it synced first.
+Seven bugs had that cause, from [F2058](bugs/F2058-a-checked-in-split-took-half-of-a-sale-back.md) to [F2067](bugs/F2067-a-check-in-kept-a-reverted-slip-alive.md).
+
+**The rule.** A file's edit ends as a commit would that was made on the version which the file showed, and merges by field.
+
+## Where the edit is merged
+
+| Option | Result |
+|---|---|
+| Make a real commit on that old version | Not built. A commit names its mainline's ledger, which a van drops and another replica never had. One file's rows can be of several versions. So a second path would be needed for the usual old file |
+| Commit every edit by field, in either order | Not built. Two crews' check-ins would then merge in a fleet that has chosen conflicts |
+| **Merge on the branch in one function, and commit what values cannot say** | Chosen. `FileEdit::meet` serves imports and check-ins |
+
+| What the edit meets | What is saved |
+|---|---|
+| Another outline or lineage | Its whole record, as a side |
+| Other work on other fields | The merged record, in a commit that merges by field |
+| The same edit | A commit whose old value is the file's, unless a copy of the file or the branch's own saves brought it |
+| A key that its lot has left, if it is a deletion | The old lot, as a side against its absence |
+
+A corrected outline in the file still merges with another crew's edit of a field, which the reference has always promised. A commit would conflict.
+
+## Wrong guesses
+
+- A deletion was first committed like any edit that agrees, so that a depot would set it against the renumbering. No conflict came: a depot takes a lone write at its word, even a marked one. So the file adds the side itself.
+- That credited the lot to the crew that had deleted it, and `resolve --author` kept the wrong side. Rule 20 exchanges the authors.
+- The commit by field cannot be in the save's own batch, since it must carry word of the import, which is read from the stored receipts. It follows under the same lock.
+
+## Work that only the file has
+
+| Option | Result |
+|---|---|
+| Save the edits, and leave the other rows as they are | Not built. The file would then show work of two replicas, and each could wipe the other's |
+| Save the missing rows as plain writes | Not built. Somebody may have corrected them since |
+| **Refuse, and with `--force` save each as a side** | Chosen |
+
+Nothing in a row says whether it is ahead of the replica or behind. So the file notes the keys that were unmerged, and only those are suspected while the replica has the file's mainline.
+
+## Checks
+
+`a_files_edit_ends_as_a_commits_would.rs` plays each meeting by check-in and by import, in both orders. The crew model expects the new commits, and passed 500 histories with imports. Its office passed 400.
