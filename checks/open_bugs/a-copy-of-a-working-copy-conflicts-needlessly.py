@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""A file is checked in, and never hears of it, as when an answer over HTTP is lost. It is edited further, and checked in.
+"""A file never hears of its check-in, as when an answer over HTTP is lost. It is edited and checked in again.
 
 Right: neither case has a conflict, since no two people changed the same thing.
-- The first check-in added a lot, which the office has since edited. A receipt does not say what a new lot was.
-- The first check-in had over 4,000 edits, and the second is on another replica. Word of so many keys is only their span.
+- The first check-in added a lot, which the office has since edited. Receipts omit a new lot's value.
+- The first check-in had over 4,000 edits, and the second is on another replica.
+  Word of so many keys is only their span.
 
 With CONTROL=1 the office edits nothing, and the first check-in is small.
 """
@@ -13,7 +14,7 @@ import shutil
 import sqlite3
 from contextlib import closing
 
-from lib import CONTROL, Server, end, must
+from checks.open_bugs.lib import CONTROL, Server, end, must
 
 
 def edit(path: str, statement: str) -> None:
@@ -24,7 +25,9 @@ def edit(path: str, statement: str) -> None:
 
 
 def lot(number: int) -> str:
-    return json.dumps({"type": "Feature", "geometry": None, "properties": {"lot": f"{number:04}", "owner": "Ines"}})
+    return json.dumps(
+        {"type": "Feature", "geometry": None, "properties": {"lot": f"{number:04}", "owner": "Ines"}}
+    )
 
 
 def conflicts_of(replica: str, path: str) -> int:
@@ -38,7 +41,9 @@ depot.clone("van")
 
 must("depot", "checkout", "large.gpkg")
 shutil.copy("large.gpkg", "copy.gpkg")
-edit("large.gpkg", f"UPDATE large SET owner = 'Omar' WHERE lot != '2000' AND fid <= {10 if CONTROL else 4200}")
+edit(
+    "large.gpkg", f"UPDATE large SET owner = 'Omar' WHERE lot != '2000' AND fid <= {10 if CONTROL else 4200}"
+)
 must("depot", "checkin", "large.gpkg")
 must("van", "sync", depot.address)
 edit("copy.gpkg", "UPDATE large SET owner = 'Wen' WHERE lot = '2000'")

@@ -492,3 +492,9 @@ fn a_depot_that_runs_beside_its_copy_reads_its_early_dates() {
     let history = format!("{saved}; v1 get v2; d1 twin; v2 sync d1+");
     assert_eq!(larch_model::play(&history.parse().expect("it is well formed"), true).violation, None);
 }
+
+#[test]
+fn an_imported_edit_that_agreed_did_not_replace_the_work_that_it_agreed_with() {
+    let agreed = "v2 set j A; v2 meet v1; v1 sync d1; v2 export; d1 set j B; v2 sync d1; v2 reimport j B";
+    ends("j=-|B", &format!("{agreed}; v2 send d2; d2 write-off; v1 load d2; v1 set j -"));
+}

@@ -340,6 +340,11 @@ impl Entry {
                 replaces.may.extend(lacks.map(|it| (at, it.clone())));
             }
         }
+        // An edit that agreed with other work was shown its file, and so did not replace that work.
+        let is_from_a_file = self
+            .on_mainline
+            .as_ref()
+            .is_some_and(|held| *held != self.deed.shown && *held == self.deed.written);
         for &at in &self.knew {
             let (entry, write) = (&earlier[at], &earlier[at].fields[field]);
             let surely_stands = !gone.may.contains(&at);
@@ -362,7 +367,7 @@ impl Entry {
                         replaces.must.extend(write.replaces.must.iter().cloned());
                     }
                 }
-                if (is_shown && is_comparable) || was_followed {
+                if (is_shown && is_comparable) || was_followed && !is_from_a_file {
                     replaces.must.insert((at, value.clone()));
                 }
             }
