@@ -4,5 +4,7 @@
 
 **Cause.** By reading: a depot that ends a conversation drops the answers that it owes, and then says why. The caller can fail on the first of those.
 
-**Open,** with no test. We tried having `visit` wait five seconds for the reason after a dropped request. Two tests that revoke a van during a slow sync passed
-without that wait too, and later builds play those seeds differently. So the change was not shown to help, and was left out.
+**Fix.** After a dropped request or a closed link, a one-off visit goes on listening for up to five seconds, and gives the peer's reason if one comes.
+An earlier try at this was left out, since two tests that revoked a van during a slow sync passed without it too. A peer that sends the two messages in just that order shows it.
+
+**Test.** `a_revoked_sync_is_told_why`.

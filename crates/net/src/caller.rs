@@ -310,7 +310,7 @@ impl Reply {
 impl Drop for Reply {
     fn drop(&mut self) {
         let (channel, number) = self.id;
-        let (kind, body) = match self.answer.take().unwrap_or_else(|| Err("no answer".into())) {
+        let (kind, body) = match self.answer.take().unwrap_or_else(|| Err(crate::error::NO_ANSWER.into())) {
             Ok(body) => (Kind::Answer(number), body),
             Err(reason) => (Kind::Refusal(number), reason.into()),
         };

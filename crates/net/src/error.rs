@@ -31,3 +31,13 @@ pub enum Error {
     #[error("no link carries a message of {bytes} bytes on channel {channel}")]
     Unsendable { channel: u8, bytes: usize },
 }
+
+/// The refusal of a request that was dropped.
+pub(crate) const NO_ANSWER: &str = "no answer";
+
+impl Error {
+    /// Whether a call failed only because the conversation was ending.
+    pub fn is_cut_off(&self) -> bool {
+        matches!(self, Error::Closed(_)) || matches!(self, Error::Refused(reason) if reason == NO_ANSWER)
+    }
+}

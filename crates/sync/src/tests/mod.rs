@@ -9,6 +9,7 @@ mod a_later_release_is_understood;
 mod a_lone_commit_is_encoded_once;
 mod a_lost_stamp_costs_no_square;
 mod a_policy_costs_an_ordinary_day_nothing;
+mod a_revoked_sync_is_told_why;
 mod a_run_gives_back_its_commits;
 mod a_served_van_follows_beneath_its_saves;
 mod a_step_is_encoded_as_it_merges;

@@ -3,9 +3,10 @@
 use larch_core::replica::commits::Commits;
 use larch_core::replica::held;
 use larch_history::{Change, Commit, CommitId, HeldCommit};
-use larch_net::{Incoming, Link, dial};
+use larch_net::{Incoming, Link, Listener, dial};
 use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
+use larch_trust::SecretKey;
 
 use super::support::home;
 use crate::sync::link::message::{Hello, News, Notice, PROTOCOL, tell};
@@ -43,9 +44,22 @@ pub struct Rogue {
 
 impl Rogue {
     pub fn connect(van: &Replica, address: &str) -> Rogue {
+        Rogue::greet(van, async |key| dial(address, key).await.unwrap())
+    }
+
+    /// Takes the first call at the address that it gives to `on_listening`.
+    pub fn accept(member: &Replica, on_listening: impl FnOnce(String)) -> Rogue {
+        Rogue::greet(member, async |key| {
+            let listener = Listener::bind("127.0.0.1:0", key).await.unwrap();
+            on_listening(listener.local_addr().to_string());
+            listener.accept().await.unwrap()
+        })
+    }
+
+    fn greet(van: &Replica, open: impl AsyncFnOnce(&SecretKey) -> Link) -> Rogue {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let (runtime, identity) = (runtime.unwrap(), van.identity(&van.session().unwrap()).unwrap());
-        let link = runtime.block_on(dial(address, &identity.key)).unwrap();
+        let link = runtime.block_on(open(&identity.key));
         let hello =
             Hello { facts: Default::default(), clock: 0, is_brief: false, ..super::messages::hello(van) };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));

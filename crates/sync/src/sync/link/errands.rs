@@ -13,8 +13,9 @@ use crate::sync::link::message::CONTROL;
 use crate::sync::link::peer::Peer;
 use crate::sync::waiting::answers::unless_unanswered;
 use crate::sync::waiting::vitals::reassure_peers;
-use crate::{Result, Verified};
+use crate::{Error, Result, Verified};
 
+const REASON_FOLLOWS_WITHIN: Duration = Duration::from_secs(5);
 const FLUSH: Duration = Duration::from_millis(20);
 
 impl Node {
@@ -42,7 +43,7 @@ impl Node {
             let own = self.facts_for_a_reader().await?;
             let peer = self.greet_with(&mut link, own).await?;
             if peer.is_device() {
-                return Err(crate::Error::Invalid(format!(
+                return Err(Error::Invalid(format!(
                     "{} is a device; repair from a depot or a full van",
                     peer.name()
                 )));
@@ -113,13 +114,21 @@ impl Node {
         let caller = link.caller.clone();
         let visit = async move {
             let peer = self.greet_with(&mut link, own).await?;
-            tokio::select! { biased;
-                error = self.talk(&peer, link) => Err(error),
+            let mut talking = std::pin::pin!(self.talk(&peer, link));
+            let done = tokio::select! { biased;
+                error = &mut talking => return Err(error),
                 never = self.retrying("reading the replica", || self.poll_replica()) => match never {},
                 never = self.keep_storing_underway() => match never {},
                 never = reassure_peers(self) => match never {},
                 done = errand(&peer) => done,
+            };
+            // A peer that shuts this replica out may drop the answers that it owes before it says why.
+            if matches!(&done, Err(Error::Net(error)) if error.is_cut_off())
+                && let Ok(refusal @ Error::Refused(_)) = timeout(REASON_FOLLOWS_WITHIN, talking).await
+            {
+                return Err(refusal);
             }
+            done
         };
         let done = visit.await;
         self.put_trees_away().await;
