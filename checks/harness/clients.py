@@ -214,7 +214,8 @@ class Http(Client):
         return self.request("POST", "save", {"branch": branch} | self._resolving(), lines, **condition)
 
     def _wait(self, until: str, timeout: float) -> Answer:
-        return self.request("POST", "wait", {"until": until, "timeout": f"{timeout:g}"})
+        outcome, answer = self.request("POST", "wait", {"until": until, "timeout": f"{timeout:g}"})
+        return "waiting" if outcome == "not_reached" else outcome, answer
 
     def swap(self, after: Event, stamp: str, beside: Mapping[str, str] | None = None) -> Event:
         if not beside and stamp[-1] in "13579":

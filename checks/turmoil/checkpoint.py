@@ -17,6 +17,7 @@ from checks.turmoil.registers import RECORDS, SHARED, token
 SECONDS_BEFORE_ACCEPTING = 10
 SECONDS_BEFORE_REKEYING = 15
 SECONDS_BEFORE_WRITING_OFF = 70
+MERGED_ELSEWHERE = r"later work by (\S+) with .*? Then `larch accept ([0-9a-f-]+)`"
 
 
 def agree(statuses: dict[Replica, Json]) -> bool:
@@ -32,8 +33,17 @@ def _barred(status: Json) -> list[str]:
 
 
 def _accept(fleet: Fleet, depot: Replica) -> None:
-    for commit in _barred(depot.must("status")[0]):
+    status = depot.must("status")[0]
+    past_a_revocation = {
+        commit: author for author, commit in re.findall(MERGED_ELSEWHERE, " ".join(status["warnings"]))
+    }
+    for commit in _barred(status):
         depot.must("accept", commit)
+        if author := past_a_revocation.get(commit):
+            what = f"{commit} is said to have got past a revocation only if an operator revoked {author}"
+            revoked = [it.name for it, post in fleet.posts.items() if post.was_revoked]
+            fleet.record.claim(what, author, among=revoked)
+            continue
         fleet.record.claim(
             f"{commit} is barred only after a lost disk, since a rekey takes a member's work along",
             fleet.has_lost_a_disk,

@@ -112,6 +112,7 @@ class Post:
     copies: list[tuple[str, tuple[Path, float]]] = field(default_factory=list)
     keys_replaced: int = 0
     """A depot's new key voids its unused invitations."""
+    was_revoked: bool = False
     has_rotted: bool = False
 
     def keep(self, how: str, copy: tuple[Path, float]) -> None:

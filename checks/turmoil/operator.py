@@ -330,7 +330,7 @@ class Operator:
             if seed == bundle:
                 self._at(depot, "bundle", "create", bundle, "--whole")
             if revokes := self.chance.random() < 0.4:
-                self._at(depot, "revoke", replica.name)
+                self._revoke_at(depot, replica)
             self.join(replica, depot, [] if revokes else ["--keep-old-key"], seed)
             bundle.unlink(missing_ok=True)
 
@@ -350,11 +350,15 @@ class Operator:
                 )
             self.fleet.posts[replica].keys_replaced += 1
 
+    def _revoke_at(self, depot: Replica, replica: Replica) -> None:
+        self.fleet.posts[replica].was_revoked = True
+        self._at(depot, "revoke", replica.name)
+
     def revoke(self, replica: Replica) -> None:
         """A van is thought stolen. Its crew works on, and when it is found it gets a new key."""
         if not replica.is_depot:
             depot = self._sound_depot(replica)
-            self._at(depot, "revoke", replica.name)
+            self._revoke_at(depot, replica)
             time.sleep(self.chance.uniform(0, 8))
             self.rekey(replica, depot)
 
