@@ -6,7 +6,7 @@
 
 **Cause.** The record beside the depot left out signed decisions.
 
-**Fix.** It has them all. On a new disk, the depot already serves nobody until it is confirmed, and its warnings and the manual now ask for the policy too.
+**Fix.** It has them all, and a depot reads them back before it merges or decides anything. On a new disk, the depot already serves nobody until it is confirmed, and its warnings and the manual now ask for the policy too.
 
 We considered recording only decisions that restrict. A restore would then bring back each hold that had been released. The price of recording all is that a trial `policy` in the depot's own place counts for real, as a trial `revoke` does.
 

@@ -46,6 +46,7 @@ impl Replica {
     #[doc(hidden)]
     pub fn integrate_the_rest(&self, on_progress: OnProgress) -> Result<(Integrated, Option<Error>)> {
         self.require_depot()?;
+        self.recall_decisions()?;
         self.retry_unmergeable(|_| true)?;
         self.seal_default_branch()?;
         super::coverage::make_up_for_footings(self)?;
@@ -107,6 +108,7 @@ impl Replica {
     /// [write them off](Replica::write_off) instead.
     pub fn accept(&self, commits: &[CommitId]) -> Result<Integrated> {
         self.require_depot()?;
+        self.recall_decisions()?;
         Gate::accept(self, commits)?;
         let (integrated, failure) = self.integrate_the_rest(None)?;
         let failed = crate::tables::UNMERGEABLE.keys(&self.session()?)?;

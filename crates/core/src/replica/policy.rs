@@ -82,6 +82,7 @@ impl Replica {
     /// choose without having heard of each other's choice, opting out wins.
     pub fn set_merges_fields(&self, merges_fields: bool) -> Result<()> {
         self.require_depot()?;
+        self.recall_decisions()?;
         Decider::at(self, |_, decider| decider.replace(MERGES_FIELDS, Audience::Everyone, &merges_fields))
     }
 }

@@ -209,3 +209,15 @@ fn a_barred_commit_that_an_operator_accepts_elsewhere_brings_no_warning() {
     eventually("it merged", || text(&main_of(&fleet.depot), "lot").is_some());
     assert!(!fleet.depot.membership().unwrap().warnings.iter().any(|it| it.contains(&commit.short())));
 }
+
+#[test]
+fn a_restored_depot_changes_the_policy_that_it_last_had_and_needs_no_confirming() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van");
+    let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+    hold(&fleet.depot, "contractor");
+    let depot = Replica::open(backup).unwrap();
+    hold(&depot, "another");
+    assert_eq!(Vec::from_iter(depot.review().policy().unwrap().members), ["another", "contractor"]);
+    van.sync(&serve(&depot, &[]).address).unwrap();
+}

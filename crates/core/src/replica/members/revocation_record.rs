@@ -197,6 +197,11 @@ impl Replica {
         })
     }
 
+    /// The same, unless this process has done it. It comes before any work is reviewed, and before any decision.
+    pub(in crate::replica) fn recall_decisions(&self) -> Result<()> {
+        if self.0.has_recalled.load(Acquire) { Ok(()) } else { self.recall_revocations() }
+    }
+
     fn hold_for_rulings(&self, doubted: &[FactId]) -> Result<()> {
         let _turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());
@@ -264,10 +269,12 @@ impl Replica {
     pub(super) fn record_revocations(&self, roster: &Roster) -> Result<()> {
         let (session, mut batch) = (self.session()?, Batch::default());
         let Some(old) = REVOCATION_RECORD.get(&session, &())? else { return Ok(()) };
-        let mut new = old.clone();
+        // A restore that has not been dealt with must still find the files that it knew, as they were.
+        let is_dealt_with = old.life == life(&session)? && !self.is_fresh_copy(&session)?;
+        let mut new =
+            if is_dealt_with { old.clone() } else { KeptRecord { life: old.life, files: Vec::new() } };
         self.write_files(&mut new, roster);
-        // A restore that has not been dealt with must still find the files that it knew.
-        if new != old && old.life == life(&session)? && !self.is_fresh_copy(&session)? {
+        if new != old && is_dealt_with {
             REVOCATION_RECORD.set(&mut batch, &(), &new);
         }
         commit_if_any(&session, batch)

@@ -111,6 +111,7 @@ impl Review<'_> {
     /// they sync.
     pub fn set_policy(self, change: impl Into<PolicyChange>) -> Result<ReviewPolicy> {
         self.0.require_depot()?;
+        self.0.recall_decisions()?;
         let policy = change.into().sign(self.0)?;
         if HOLDS.all(&self.0.session()?).next().is_some() {
             self.0.integrate_the_rest(None)?;
