@@ -190,6 +190,13 @@ class MixedFleet:
             assert done.returncode in (0, WAITING), done
             self.tally["syncs"] += 1
 
+    def correct_on_the_device(self) -> None:
+        """Only the depot that will be wiped has the mainline on which the device makes this correction."""
+        key = f"{DEVICE}/office"
+        self.run(LAST_OLD_DEPOT, "put", key, "wrong")
+        self.sync(DEVICE, LAST_OLD_DEPOT)
+        self.put(DEVICE, key, "corrected")
+
     def wipe_the_last_old_depot(self) -> None:
         """Step 4 of the guide. The draft must keep the disk until it is merged."""
         self.stop(LAST_OLD_DEPOT)
@@ -273,6 +280,8 @@ class MixedFleet:
                 for _ in range(self.rng.randrange(5, 25)):
                     self.work()
                 self.upgrade(name)
+            if self.has_devices:
+                self.correct_on_the_device()
             self.wipe_the_last_old_depot()
             self.settle()
         finally:

@@ -385,3 +385,15 @@ fn a_commit_that_the_depot_has_written_off_still_keeps_its_last_holder() {
         assert!(larch_core::tables::COMMITS.has(&restored.session().unwrap(), &day).unwrap(), "{role}");
     }
 }
+
+#[test]
+fn a_fetched_file_is_not_sent_to_a_depot_that_is_only_cut_off_from_its_keepers() {
+    let fleet = Fleet::with_keys(1);
+    let [second, third] = ["depot-2", "depot-3"].map(|name| fleet.join(name, Role::Depot));
+    let (van, deed) = (fleet.van("van"), attach(&fleet.depot, "deed", 1));
+    _ = [&second, &van].map(|it| fleet.sync(it));
+    read(&van, &deed, Some(&fleet.served.address)).unwrap();
+    van.sync(&serve(&third, &[]).address).unwrap();
+    (0..2).for_each(|_| _ = round(&van, &third));
+    assert!(!has(&third, &deed) && status(&van).cached.count == 1);
+}

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 
 use itertools::Itertools;
 use larch_attachments::{Id, Label, Purge};
-use larch_core::replica::attachments::{Offered, Place, PurgeSums, Source};
+use larch_core::replica::attachments::{COPIES, Offered, Place, PurgeSums, Source};
 use larch_core::replica::commits::Gate;
 use larch_core::replica::coverage::LedgerSearch;
 use larch_core::replica::current;
@@ -193,10 +193,12 @@ impl Luggage {
         let (is_keeper, is_from_depot) = (attachments.0.duties().keeps_history, maker.role() == Role::Depot);
         attachments.hear_purges(self.purges.clone())?;
         if is_from_depot {
+            // The maker of a bundle has asked no other depot.
+            let may_be_elsewhere = attachments.depots(&attachments.0.session()?)?.len() > COPIES;
             let keepers = Vec::from_iter(self.keepers.iter().unique_by(|it| it.0).cloned());
-            attachments
-                .0
-                .despite_full_disk(|| attachments.note_keepers(&keepers, is_keeper.then(|| maker.key())))?;
+            attachments.0.despite_full_disk(|| {
+                attachments.note_keepers(&keepers, is_keeper.then(|| maker.key()), may_be_elsewhere)
+            })?;
             attachments.trim_delivered()?;
             if !is_keeper {
                 let kept =
@@ -304,7 +306,7 @@ pub fn note_files_lost_by(depot: &Replica, outlook: &Outlook, maker: &Certificat
     attachments.each_page(&[Place::Kept], |page| {
         let lost = page.iter().filter(|(id, it)| !it.depots.is_disjoint(&keys) && !named.contains(id));
         let word = Vec::from_iter(lost.map(|(id, _)| (*id, BTreeSet::new())));
-        if word.is_empty() { Ok(()) } else { attachments.note_keepers(&word, Some(maker.key())) }
+        if word.is_empty() { Ok(()) } else { attachments.note_keepers(&word, Some(maker.key()), false) }
     })
 }
 

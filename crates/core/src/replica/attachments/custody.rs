@@ -6,7 +6,7 @@ use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
 /// How many depots keep each attachment, if the fleet has so many.
-const COPIES: usize = 2;
+pub const COPIES: usize = 2;
 
 /// Why an attachment is on this replica. A later reason replaces an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

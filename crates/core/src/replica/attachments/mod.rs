@@ -24,7 +24,7 @@ pub use larch_records::AttachmentCount;
 use larch_store::Session;
 use larch_tree::MAX_KEY;
 
-pub use self::custody::{Holding, Place, Source};
+pub use self::custody::{COPIES, Holding, Place, Source};
 pub use self::intake::{Arriving, Offered};
 pub use self::naming::{Uncommitted, release_named};
 pub use self::purges::PurgeSums;

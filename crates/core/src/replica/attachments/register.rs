@@ -152,14 +152,21 @@ impl Attachments<'_> {
     }
 
     /// Records a depot's word of who keeps each. If it was asked as a `partner`, it speaks only for itself.
+    /// A file that a van has only fetched is owed once it has no keeper, unless it `may_be_elsewhere`.
     #[doc(hidden)]
-    pub fn note_keepers(self, word: &[(Id, BTreeSet<PublicKey>)], partner: Option<PublicKey>) -> Result<()> {
+    pub fn note_keepers(
+        self,
+        word: &[(Id, BTreeSet<PublicKey>)],
+        partner: Option<PublicKey>,
+        may_be_elsewhere: bool,
+    ) -> Result<()> {
         let namesakes = partner.map(|it| self.namesakes(it)).transpose()?.unwrap_or_default();
         self.edit(|register| {
             word.iter().try_for_each(|(id, keepers)| {
                 // A file that no commit has ever named stays here.
-                let is_last_copy =
-                    keepers.is_empty() && !UNCOMMITTED_ATTACHMENTS.has(&register.session, id)?;
+                let is_last_copy = keepers.is_empty()
+                    && !may_be_elsewhere
+                    && !UNCOMMITTED_ATTACHMENTS.has(&register.session, id)?;
                 register.update(*id, |it| match partner {
                     Some(partner) => {
                         it.depots.retain(|depot| !namesakes.contains(depot));

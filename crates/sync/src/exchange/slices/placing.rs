@@ -188,13 +188,18 @@ pub fn sought_among(
     Ok(waiting.into_iter().flat_map(|(_, needs)| needs).filter(|id| commits.contains(id)).collect())
 }
 
-/// The ledger of a commit that other work waits for is often just the lower part of that work's.
+/// The ledger of a commit that other work waits for is often just the lower part of that work's, or of mainline's.
 fn ledger_below(session: &Session, commit: &Commit) -> Result<Option<Ledger>> {
     let lower = KeyRange::from(..commit.height.to_be_bytes()).into();
     let later = INBOX.all(session).filter_ok(|(id, ())| id.height > commit.height);
-    for item in later.take(MOST_COMMITS_TRIED) {
-        let Some(held) = COMMITS.get(session, &item?.0)? else { continue };
-        let ledger = Ledger(held.ledger.0.slice(session, &lower)?);
+    let ledger_of = |item: Result<(CommitId, ())>| -> Result<_> {
+        Ok(COMMITS.get(session, &item?.0)?.map(|it| it.ledger))
+    };
+    let later = later.take(MOST_COMMITS_TRIED).map(ledger_of);
+    let mainline = current(session)?.mainline.ledger;
+    let if_merged = mainline.has_merged(session, commit.id())?.then_some(mainline);
+    for fuller in later.chain([Ok(if_merged)]).filter_map(Result::transpose) {
+        let ledger = Ledger(fuller?.0.slice(session, &lower)?);
         if ledger.hash() == commit.ledger {
             return Ok(Some(ledger));
         }

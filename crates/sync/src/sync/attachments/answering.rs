@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use larch_attachments::{Id, Label};
-use larch_core::replica::attachments::{Offered, Place, PurgeSums, require_access};
+use larch_core::replica::attachments::{COPIES, Offered, Place, PurgeSums, require_access};
 use larch_net::{BACKGROUND, Incoming};
 use larch_records::encoding::{decode, encode};
 use larch_trust::{PublicKey, Refusal};
@@ -126,12 +126,18 @@ impl Porter<'_> {
             let asking = others.iter().map(|other| {
                 timeout(Awaited::Route.limit(), self.ask_standing(other, question.ids.clone(), 0, false))
             });
-            for theirs in join_all(asking).await.into_iter().flatten().flatten().flatten() {
+            let answers = Vec::from_iter(join_all(asking).await.into_iter().flatten().flatten().flatten());
+            let may_be_elsewhere =
+                self.read(|it| it.depots(&it.0.session()?)).await?.len() >= 1 + answers.len() + COPIES;
+            for theirs in answers {
                 for (ours, (_, theirs)) in
                     standings.iter_mut().zip(theirs).filter(|(ours, _)| ours.is_lacked())
                 {
                     *ours = theirs;
                 }
+            }
+            for standing in standings.iter_mut().filter(|it| may_be_elsewhere && it.is_lacked()) {
+                *standing = Standing::NotInReach;
             }
         }
         self.read(move |it| Ok(Word::sign(&it.0.identity(&it.0.session()?)?, &question, standings))).await

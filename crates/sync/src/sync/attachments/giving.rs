@@ -272,9 +272,11 @@ impl Porter<'_> {
         let Some(standings) = self.ask_standing(peer, ids, hops, partner.is_some()).await? else {
             return Ok(None);
         };
+        let may_be_elsewhere = standings.iter().any(|it| matches!(it.1, Standing::NotInReach));
         let (held, purges): (Vec<_>, Vec<_>) =
             standings.into_iter().partition_map(|(id, standing)| match standing {
                 Standing::At(depots) => itertools::Either::Left((id, depots)),
+                Standing::NotInReach => itertools::Either::Left((id, BTreeSet::new())),
                 Standing::Purged(purge) => itertools::Either::Right(*purge),
             });
         for (id, _) in held.iter().filter(|(_, depots)| !depots.is_empty()) {
@@ -284,7 +286,7 @@ impl Porter<'_> {
         self.write(move |it| {
             it.hear_purges(purges)?;
             // On a full disk this is what lets a van drop them.
-            it.0.despite_full_disk(|| it.note_keepers(&held, partner))?;
+            it.0.despite_full_disk(|| it.note_keepers(&held, partner, may_be_elsewhere))?;
             it.trim_delivered()
         })
         .await?;

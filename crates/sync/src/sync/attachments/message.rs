@@ -70,11 +70,13 @@ pub enum Standing {
     /// The depots that keep it, which may be none.
     At(BTreeSet<PublicKey>),
     Purged(Box<Purge>),
+    /// No depot in reach keeps it, but enough are out of reach that two may.
+    NotInReach,
 }
 
 impl Standing {
     pub fn is_lacked(&self) -> bool {
-        matches!(self, Standing::At(depots) if depots.is_empty())
+        matches!(self, Standing::NotInReach) || matches!(self, Standing::At(depots) if depots.is_empty())
     }
 }
 

@@ -82,6 +82,7 @@ impl Porter<'_> {
             for (id, standing) in self.ask_standing(peer, ids, MOST_HOPS, false).await?.unwrap_or_default() {
                 match standing {
                     Standing::Purged(purge) => purges.push(*purge),
+                    Standing::NotInReach => {}
                     Standing::At(depots) => kept.extend((!depots.is_empty()).then_some(id)),
                 }
             }
