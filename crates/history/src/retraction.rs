@@ -19,7 +19,7 @@ const MOST_RETRACTED: usize = 400;
 /// Under this rule a rejection may mark a key with [`Mark::Cut`]. Merging reads none of the rule's data.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Retraction {
-    /// Where Larch 0.4 took the slips to be. Nothing reads this.
+    /// Where Larch 0.4 took the slips to be, in the commits that also had other saves.
     slips: Vec<(ShortId, SaveSpan, SlipKind)>,
     pub undone: Undone,
 }
@@ -35,6 +35,11 @@ impl Rule for Retraction {
 }
 
 impl Retraction {
+    /// The saves that a rejection of Larch 0.4 took for the slip in `target`.
+    pub fn slip_in(&self, target: CommitId) -> SaveSpan {
+        self.slips.iter().find(|it| it.0 == target.into()).map_or(SaveSpan::ALL, |it| it.1)
+    }
+
     pub fn of(commit: &Commit) -> Retraction {
         // A commit whose rules do not decode is refused as it arrives.
         commit.rules.get().ok().flatten().unwrap_or_default()
@@ -70,6 +75,9 @@ pub struct SaveSpan {
 }
 
 impl SaveSpan {
+    #[doc(hidden)]
+    pub const ALL: SaveSpan = SaveSpan { first: 0, last: u32::MAX };
+
     /// Whether that save is one of them.
     pub fn contains(self, save: u32) -> bool {
         (self.first..=self.last).contains(&save)

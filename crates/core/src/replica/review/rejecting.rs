@@ -210,7 +210,7 @@ pub fn reject(depot: &Replica, id: CommitId, which: &Rejecting) -> Result<Reject
     rejected.may_have_copies = may_have_copies(&session, &run, marks, &rejected.divisions)?;
     if !which.dry_run {
         let Selection { only_deletions, .. } = which.selection(None);
-        let saves = which.saves.unwrap_or(SaveSpan { first: 0, last: u32::MAX });
+        let saves = which.saves.unwrap_or(SaveSpan::ALL);
         let is_narrowed = !only_deletions && !which.selection(None).has_every_key();
         let rule = NamedSaves { narrowed: is_narrowed.then_some((id.into(), saves)) };
         let tips = evidence.sight.latest(rejected.divisions.iter().map(|it| it.commit))?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_history::superseded::lineage_key;
-use larch_history::{CommitId, HeldCommit, Mark, NamedSaves, SaveSpan, Update};
+use larch_history::{CommitId, HeldCommit, Mark, NamedSaves, Retraction, SaveSpan, Update};
 use larch_tree::{KeyRange, Tree};
 
 use super::doubles::may_be_copies;
@@ -108,17 +108,20 @@ impl Evidence<'_> {
                         taken.iter().find(|(_, it)| count(it) > 0).map(|(id, _)| *id)
                     },
                 );
-            let rule = rejection.held.commit.rules.get::<NamedSaves>()?.unwrap_or_default();
+            let rule = rejection.held.commit.rules.get::<NamedSaves>()?;
             for &HeldCommit { id, .. } in concerned {
                 // The operator was shown which overwrites stay in a rejected commit, so only the limits judge those.
                 let rest = match first_change.is_some_and(|it| it < id) {
                     true => Some(HoldReason::REST_OF_EDITS),
                     false => first_deletion.is_some_and(|it| it <= id).then_some(HoldReason::REST_OF_DELETES),
                 };
-                let narrowed =
-                    rule.narrowed.filter(|_| rejection.targets.contains(&id)).map(|(first, saves)| {
-                        if first == id.into() { saves } else { SaveSpan { first: 0, last: u32::MAX } }
-                    });
+                let narrowed = taken.get(&id).and_then(|taken| match rule {
+                    Some(NamedSaves { narrowed }) => {
+                        narrowed.map(|(first, saves)| if first == id.into() { saves } else { SaveSpan::ALL })
+                    }
+                    // Larch 0.4 did not say whether it took all of a slip's overwrites.
+                    None => (taken.changed > 0).then(|| Retraction::of(&rejection.held.commit).slip_in(id)),
+                });
                 unheard.entry(id).or_default().push(Unheard { rejection, rest, has_copies, narrowed });
             }
         }
