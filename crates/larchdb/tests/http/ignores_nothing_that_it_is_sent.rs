@@ -46,12 +46,14 @@ fn every_read_heeds_its_conditions() {
 
 #[test]
 fn a_chunked_body_is_refused_where_none_is_taken() {
-    let Served { client, .. } = &Served::new();
-    client.send("PUT /v1/value?key=k", &[("User-Agent", "crew")], "v").is(200);
+    let Served { client, replica, .. } = &Served::new();
+    client.send("PUT /v1/value?key=k", &[], "v").is(200);
+    let headers =
+        format!("If-Match: \"{}\"\r\nTransfer-Encoding: chunked", replica.snapshot("main").unwrap().stamp());
     for (chunks, status, afterwards) in
         [("e\r\n{\"branch\":\"t\"}\r\n0\r\n\r\n", "400", 200), ("0\r\n\r\n", "200", 404)]
     {
-        let mut socket = client.raw("POST /v1/undo", "User-Agent: crew\r\nTransfer-Encoding: chunked");
+        let mut socket = client.raw("POST /v1/undo", &headers);
         socket.write_all(chunks.as_bytes()).unwrap();
         assert!(status_line(&socket).contains(status));
         client.call("GET /v1/value?key=k").is(afterwards);
