@@ -1,0 +1,33 @@
+"""A quick sample of the stories of `python -m checks.taking_back`, and some that are written out."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from checks.harness.scripts import RIGHT, run_script
+from checks.taking_back.player import play
+from checks.taking_back.stories import invent
+
+SCRIPTS = sorted((Path(__file__).parent / "named_saves").glob("*-*.sh"))
+
+
+@pytest.mark.parametrize("first", range(0, 120, 30))
+def test_a_sample_of_stories_passes(first: int) -> None:
+    for seed in range(first, first + 30):
+        breach, typed, _ = play(invent(seed))
+        assert not breach, "\n".join([f"seed {seed} breaks rule {breach}", *typed])
+
+
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda it: it.stem)
+def test_a_story_with_named_saves_ends_right(program: Path, script: Path) -> None:
+    verdict = run_script(script, program)
+    assert verdict.status == RIGHT, verdict.last_line
+
+
+@pytest.mark.skipif("LARCH_04" not in os.environ, reason="it needs a build of 0.4.0 in $LARCH_04")
+def test_the_rest_of_a_slip_stays_held_across_the_upgrade(program: Path) -> None:
+    verdict = run_script(
+        Path(__file__).parent / "the-rest-of-a-slip-that-0-4-rejected-stays-held.sh", program
+    )
+    assert verdict.status == RIGHT, verdict.last_line
