@@ -22,6 +22,9 @@ Seven bugs had that cause, from [F2058](bugs/F2058-a-checked-in-split-took-half-
 
 A corrected outline in the file still merges with another crew's edit of a field, which the reference has always promised. A commit would conflict.
 
+**What stays.** If other work changes a key and then writes the file's old value again, the edit replaces that value, where a commit would conflict. A van may get both writes in one step, which then shows nothing.
+Only a commit on the old version would find that. [A script](../checks/open_bugs/a-file-replaces-a-value-that-was-saved-again.py) shows it.
+
 ## Wrong guesses
 
 - A deletion was first committed like any edit that agrees, so that a depot would set it against the renumbering. No conflict came: a depot takes a lone write at its word, even a marked one. So the file adds the side itself.

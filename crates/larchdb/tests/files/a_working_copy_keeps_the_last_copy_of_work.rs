@@ -96,3 +96,13 @@ fn a_rewritten_layer_hides_no_edit_whatever_its_count_of_changes_to_tables() {
         1
     );
 }
+
+#[test]
+fn a_file_that_is_moved_leaves_a_trials_work_on_its_branch() {
+    let (_dir, work) = six_lots();
+    let depot = larchdb::Replica::open(work.path.parent().unwrap()).unwrap();
+    let trial = Work { branch: depot.create_branch("trial", "main").unwrap(), ..work.copied("trial") };
+    trial.set("a", "use", "risky").checkin();
+    let done = Work { branch: work.branch, ..trial }.set("b", "use", "farm").force();
+    assert_eq!((counts(&done), done.saved.conflict_count()), ([0, 1, 0, 1], 0));
+}

@@ -20,9 +20,12 @@ pub fn find(
 ) -> Result<MissingWork> {
     let mut missing = MissingWork::new();
     let Some(suspects) = standing::keys_ahead(copy.origin(), branch, version)? else { return Ok(missing) };
+    // Moving a file must not bring all of a trial's work with it.
+    let is_kept = standing::is_kept_beside(copy.origin(), branch, version)?;
     copy.each_shown(|key, value| -> Result<()> {
         let is_held = version.coverage().is_none_or(|held| held.contains(key.as_bytes()));
         if is_held
+            && !(is_kept && found.of(&key).is_none())
             && suspects.include(&key)
             && !version.state(&key)?.holds(&value)
             && !found.of(&key).map_or(Ok(false), |edit| copies.has_saved(edit))?

@@ -120,6 +120,17 @@ pub fn other_local_branch(origin: &Origin, branch: &Branch, version: &Snapshot) 
     Ok((is_other && tables::BRANCHES.has(version.nodes(), &shown.branch)?).then_some(shown.branch))
 }
 
+/// Whether another branch of this very replica wrote the file, and is still there to keep the work that it shows.
+pub fn is_kept_beside(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<bool> {
+    let (session, Ok(shown)) = (version.nodes(), Standing::deserialize(&origin.standing)) else {
+        return Ok(false);
+    };
+    Ok(shown.member == branch.replica.name()
+        && shown.life == Some(life(session)?)
+        && shown.branch != branch.name()
+        && tables::BRANCHES.has(session, &shown.branch)?)
+}
+
 /// The keys in which the file may show work that `version` of `branch` lacks. `None` if that is known to have it all.
 pub fn keys_ahead(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Option<Suspects>> {
     let (session, head) = (version.nodes(), version.head());
@@ -177,7 +188,11 @@ impl Standing {
         }
         let holds_saves = |summary: &Summary| match &self.checked_in_as {
             Some(name) => Notice::all_in(summary).any(|notice| notice.is_of(name)),
-            None => summary.author == self.member && self.life.is_none_or(|it| it == summary.life),
+            None => {
+                summary.author == self.member
+                    && summary.branch == self.branch
+                    && self.life.is_none_or(|it| it == summary.life)
+            }
         };
         let pending = pending
             .iter()
