@@ -25,6 +25,9 @@ A corrected outline in the file still merges with another crew's edit of a field
 **What stays.** If other work changes a key and then writes the file's old value again, the edit replaces that value, where a commit would conflict. A van may get both writes in one step, which then shows nothing.
 Only a commit on the old version would find that. [A script](../checks/open_bugs/a-file-replaces-a-value-that-was-saved-again.py) shows it.
 
+In a fleet that merges whole values, [the order still matters](../checks/open_bugs/a-revert-meets-a-files-edit-by-the-order-of-syncs.py) if the file showed work that is then reverted. An edit that is saved before the revert arrives is a later write of the whole record, and keeps that work.
+Committing every edit by field would mend that.
+
 ## Wrong guesses
 
 - A deletion was first committed like any edit that agrees, so that a depot would set it against the renumbering. No conflict came: a depot takes a lone write at its word, even a marked one. So the file adds the side itself.
