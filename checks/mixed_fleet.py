@@ -154,6 +154,12 @@ class MixedFleet:
     def merged_at(self, depot: str) -> set[str]:
         return {it["commit"] for it in self.run(depot, "log", "main", "-n", 100_000)}
 
+    def held_at(self, depot: str) -> set[str]:
+        return {it["commit"] for it in self.run(depot, "held")} if self.has_devices else set()
+
+    def files_at(self, depot: str) -> set[str]:
+        return {it.name for it in (self.old.home / depot).glob("attachments/??/*")}
+
     def carry(self, maker: str, depot: str) -> None:
         is_across = self.release[depot] is not self.release[maker]
         if is_across and maker not in VANS:
@@ -166,7 +172,7 @@ class MixedFleet:
 
     def carry_forward(self, old_depot: str, depot: str) -> None:
         """Step 3 of the guide."""
-        merged = self.merged_at(old_depot)
+        merged, held, files = self.merged_at(old_depot), self.held_at(old_depot), self.files_at(old_depot)
         if self.old.format_of(old_depot) == 1:
             self.old.run(old_depot, "commit", may_refuse=True)
         self.run(old_depot, "backup", self.old.home / "forward")
@@ -176,7 +182,9 @@ class MixedFleet:
         for record in self.old.home.glob("forward-*"):
             record.unlink()
         self.run(depot, "integrate")
-        left_behind = merged - self.merged_at(depot)
+        left_behind = (
+            (merged - self.merged_at(depot)) | (held - self.held_at(depot)) | (files - self.files_at(depot))
+        )
         assert not left_behind, f"the copy of {old_depot} did not bring {left_behind} to {depot}"
         self.tally["copies of old depots"] += 1
 
@@ -210,6 +218,7 @@ class MixedFleet:
             if len(codes) == 1:
                 self.new.run(LAST_OLD_DEPOT, "merge", "draft")
             codes.append(subprocess.run(last_sync, capture_output=True, env=ENVIRONMENT).returncode)
+        assert set(codes[:-1]) == {WAITING}, f"the last syncs exited with {codes}"
         self.values["draft/last"] = "rezoned"
         shutil.rmtree(self.old.home / LAST_OLD_DEPOT)
         self.run(DEPOTS[0], "revoke", LAST_OLD_DEPOT)

@@ -33,6 +33,8 @@ pub struct Status {
     pub overnight: Option<super::Overnight>,
     /// On a new depot, the older commits of mainline that it has yet to take.
     pub history_to_come: Option<super::HistoryToCome>,
+    /// On a depot, how many old commits damage has taken, and no peer has given back.
+    pub lost_commits: u64,
     /// The default branch.
     pub branch: Snapshot,
     /// Keys changed on the default branch since its last commit.
@@ -144,6 +146,8 @@ impl Replica {
             mainline_arrived: newest.arrived,
             overnight: crate::tables::OVERNIGHT.get(&session, &())?,
             history_to_come: super::HistoryToCome::read(&session)?,
+            lost_commits: super::rescue::unless_damaged(self.inventory()?.lost_history())?
+                .map_or(0, |it| it.count()),
             unsealed_edits: Change { before: branch.head.sealed, after: branch.head.working }
                 .count(&session)?,
             tree_comparisons: TreeComparisons::read(&session)?,

@@ -245,6 +245,7 @@ fn a_lone_depot_works_on_with_a_damaged_pack_and_says_so() {
     let restored = Replica::open_in(damaged.environment().clone(), "/backup".as_ref()).unwrap();
     assert_eq!(restored.inventory().unwrap().lost_history().unwrap().commits, lost);
     assert_eq!(restored.verify().unwrap().lost_commits, lost.len() as u64);
+    assert_eq!(restored.status().unwrap().lost_commits, lost.len() as u64);
     let refusal = damaged.update_backup("/earlier").map(drop).unwrap_err().to_string();
     assert!(refusal.contains("has lost to damage"), "{refusal}");
     assert_eq!(damaged.verify().unwrap().damaged.len(), 1);

@@ -70,6 +70,10 @@ fn lines(status: &Status, branch: &str) -> Vec<String> {
         ));
     }
     lines.extend(status.history_to_come.map(|it| format!("  {}", history_line(it))));
+    if status.lost_commits > 0 {
+        let lost = show::count(status.lost_commits, "old commit");
+        lines.push(format!("  Lost to damage: {lost}; `larch verify --repair-from ADDRESS` asks a peer"));
+    }
     if let Some(ahead) = &status.ahead {
         let commits = show::count(status.commits_behind(), "commit");
         lines.push(format!("  {commits} behind {}, when last heard", ahead.peer));
