@@ -180,10 +180,10 @@ fn nor_is_one_that_resumes_after_a_range_has_come_back() {
     let tablet = device(&fleet, "tablet", &keys(0..20));
     tablet.scope().remove(&keys(10..20)).unwrap();
     fleet.sync(&tablet);
-    let cursor = [1, 2].map(|it| home(&tablet).put(key(it), "new").unwrap().watch_cursor())[1].clone();
+    let cursor = [1, 2].map(|it| home(&tablet).put(key(it), "new").unwrap().watch_cursor())[0].clone();
     let resume = || tablet.watch_since(tablet.default_branch(), &cursor).and_then(|mut it| it.poll());
     fleet.sync(&tablet);
-    assert!(resume().unwrap().is_none());
+    assert!(resume().unwrap().is_some());
     home(&fleet.depot).delete(key(15)).unwrap();
     tablet.scope().add(&keys(10..20)).unwrap();
     fleet.sync(&tablet);

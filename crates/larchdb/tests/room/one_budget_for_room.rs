@@ -76,6 +76,7 @@ fn copies_keep_out_no_bundle() {
         fleet.sync(&van);
     }
     van.set_settings(&larchdb::Settings { version_days: 0, ..van.settings().unwrap() }).unwrap();
+    leave_free(&disk, 2);
     van.gc().unwrap();
     home(&fleet.depot).save((0..30).map(|it| Edit::put(key(it), noise(100 + it, MIB as usize)))).unwrap();
     let (mut request, mut reply) = (Vec::new(), Vec::new());

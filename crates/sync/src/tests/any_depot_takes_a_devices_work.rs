@@ -138,6 +138,7 @@ fn deliver_with_only(depot: &Replica, tablet: &Replica) {
     }
     assert_eq!(tablet.sync(&serve(depot, &[]).address).unwrap().commits_stuck, 0);
     assert!(has_merged_it(depot));
+    assert!(larch_history::Footing::all(&depot.session().unwrap()).unwrap().is_empty());
 }
 
 #[test]
@@ -172,7 +173,16 @@ fn a_clone_makes_again_a_ledger_that_its_lost_source_gave() {
     // So it is if a van served the device, or the depot needed the room.
     crate::tables::SLICE_PINS.forged().remove(&mut batch, &tablet.key().to_string());
     session.commit(batch).unwrap();
-    deliver_with_only(&fleet.join("depot-3", Role::Depot), &tablet);
+    let clone = fleet.join("depot-3", Role::Depot);
+    // A store this small comes as steps, each with its ledger. A larger one brings only those that commits name.
+    let (session, mut batch) = (tablet.session().unwrap(), larch_store::Batch::default());
+    let waiting = larch_core::replica::held(&session, INBOX.keys(&session).unwrap()[0]).unwrap();
+    LEDGERS.drop_whole(&mut batch, &waiting.commit.ledger);
+    clone.session().unwrap().commit(batch).unwrap();
+    clone.set_settings(&crate::Settings { version_days: 0, ..clone.settings().unwrap() }).unwrap();
+    clone.gc().unwrap();
+    assert!(!LEDGERS.has(&clone.session().unwrap(), &waiting.commit.ledger).unwrap());
+    deliver_with_only(&clone, &tablet);
 }
 
 #[test]
