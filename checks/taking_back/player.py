@@ -159,7 +159,10 @@ class Player:
         van, undone = self.vans[step.who], self.last_save.pop(step.who, [])
         if not undone or not set(undone) <= set(self.unmerged[step.who]):
             return
-        with suppress(larchdb.InvalidError):  # Other work may have changed its keys.
+        now = state_of(van.branch().snapshot())
+        if any(now[w.key] != {w.value} for w in undone):  # Other work has changed its keys.
+            return
+        with suppress(larchdb.InvalidError):
             known = {it.id for it in van.status().inbox}
             van.branch().undo()
             self.typed.append(f"larch -C van-{step.who} undo")
@@ -171,7 +174,7 @@ class Player:
             edits, shown = {w.key: w.old for w in undone}, {w.key: w.value for w in undone}
             for made in [it.id for it in van.status().inbox if it.id not in known]:
                 then = state_of(van.snapshot(made))
-                put_back = [key for key in edits if then[key] == {edits[key]}]
+                put_back = [key for key in edits if then[key] != now[key]]
                 self.note_save(step, {key: edits.pop(key) for key in put_back}, shown)
                 self.note_commit(step.who, made)
             self.note_save(step, edits, shown)
@@ -187,6 +190,7 @@ class Player:
         if self.backup and not self.was_apart:
             self.second_server.close()
             self.depots[1], self.backup = larchdb.open(self.backup), None
+            self.depots[1].confirm_members()
             self.at[1] = self.second_server.enter_context(self.depots[1].serve("127.0.0.1:0")).address
             self.typed.append("# depot-2 is restored from its backup")
             self.look()

@@ -354,6 +354,20 @@ fn a_pick_overwrites_no_later_correction() {
 }
 
 #[test]
+fn a_pick_overwrites_no_correction_that_a_rejection_brought_back() {
+    let (fleet, van, _) = wary_fleet();
+    delete(&van, 1..2);
+    let id = commit(&van).short();
+    fleet.sync(&van);
+    edit(&van, 1..2, "value 1");
+    delete(&van, 1..50);
+    fleet.sync(&van);
+    reject(&fleet.depot);
+    home(&fleet.depot).revert(&id).unwrap();
+    assert!(home(&fleet.depot).cherry_pick(&id).unwrap().state(key(1)).unwrap().is_conflict());
+}
+
+#[test]
 fn dry_runs_list_the_writes_that_go() {
     let (scratch, _server, sync) = yard();
     scratch.ok("policy --hold-member van");

@@ -155,6 +155,11 @@ impl LaterWrites {
                 {
                     return Ok(true);
                 }
+                // A commit whose saves cancelled out is not among the writers, but the mark may keep one of those.
+                for &cut in mark.targets().iter().filter(|it| **it != held.id && !mark.withdraws_all_of(**it))
+                {
+                    unseen.extend((!sight.saw(held.id, cut)?).then_some(cut));
+                }
                 marks.push(mark);
             }
             // Alone, a put-back is the withdrawal that the pick repairs. Beside a revert it is a correction.
