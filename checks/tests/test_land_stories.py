@@ -1,0 +1,44 @@
+"""Crews split, join, renumber and take work back. No land may be lost or doubled, and no value may move."""
+
+from pathlib import Path
+
+import pytest
+
+from checks.land.play import play
+from checks.land.rule import Act, Breach, Lot, View, facts, judge
+from checks.land.stories import invent
+
+SEEDS_PER_TEST = 25
+
+
+@pytest.mark.parametrize("first", range(0, 100, SEEDS_PER_TEST))
+def test_random_stories_keep_the_land(first: int, program: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("LARCH", str(program))
+    outcomes = {seed: play(invent(seed, [])) for seed in range(first, first + SEEDS_PER_TEST)}
+    assert not [f"Seed {seed}: {it.breach}. {it.text}" for seed, it in outcomes.items() if it.breach]
+    assert sum(it.counts["refusals"] for it in outcomes.values()) <= 0.1 * sum(
+        it.counts["commands"] for it in outcomes.values()
+    )
+
+
+WEST, EAST = Lot(range(4), "Ana", "meadow"), Lot(range(4, 8), "Ben", "meadow")
+SOLD = EAST._replace(owner="Ada")
+
+
+@pytest.mark.parametrize(
+    ("lots", "breach"),
+    [
+        ({"12": SOLD}, "under no lot"),
+        ({"11": WEST, "12": SOLD, "13": WEST}, "covered twice"),
+        ({"11": WEST._replace(owner="Ada"), "12": SOLD}, "on other land"),
+        ({"11": WEST, "12": EAST}, "an edit is lost"),
+    ],
+)
+def test_the_judge_objects_to_wrong_land(lots: dict[str, Lot], breach: str) -> None:
+    first = {
+        Act(set(it.cells), {key}, set(), facts(it, it.cells)) for key, it in (("11", WEST), ("12", EAST))
+    }
+    sale = Act(set(EAST.cells), {"12"}, first, facts(SOLD, EAST.cells) - facts(EAST, EAST.cells))
+    judge({*first, sale}, View({"11": WEST, "12": SOLD}, {}))
+    with pytest.raises(Breach, match=breach):
+        judge({*first, sale}, View(lots, {}))
