@@ -11,6 +11,8 @@ use crate::{Result, Side, State};
 /// What a write has to do with the lot under its key.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LotRole {
+    /// Its commit names rule 18.
+    pub keeps_lots_whole: bool,
     /// Its commit also writes the key's lineage, or the key is one of lineage.
     pub has_lineage: bool,
     /// Under rule 18, it gives the key another lot, or none.

@@ -99,6 +99,7 @@ pub fn lot_role(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Resu
     if !rules.has::<WholeLots>() {
         return Ok(role);
     }
+    role.keeps_lots_whole = true;
     if act.targets.is_empty() {
         role.starts_a_use = act.is_plain()
             && !is_of_lineage

@@ -181,7 +181,11 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         let base = state.base().filter(|_| state.is_conflict());
         let mut restored = decision.found_by_losers(key, now);
         restored.retain(|value| base.as_ref().is_some_and(|base| base != value) && !own.contains(value));
-        own.extend(if own.is_empty() { due } else { restored });
+        let uncovered = match own.is_empty() && decision.was_only_reverted(key, now) {
+            true => self.uses.before_the_last_revert(key)?,
+            false => None,
+        };
+        own.extend(if own.is_empty() { uncovered.map_or(due, |value| vec![value]) } else { restored });
         if state == State::Settled(None) && !own.contains(&None) && self.uses.was_also_deleted(key)? {
             own.push(None);
         }
@@ -250,6 +254,13 @@ impl Decision<'_> {
     fn found_by_losers(&self, key: &str, found: &Use) -> Vec<Option<Bytes>> {
         let losers = self.after.enders(key, found).filter(|it| self.has_just_fallen(it));
         losers.map(|it| it.before(key)).unique().collect()
+    }
+
+    /// Whether just one change has ended that use, which is also the only one of the key that was reverted.
+    fn was_only_reverted(&self, key: &str, found: &Use) -> bool {
+        let reverted = self.after.sides(key).iter().flat_map(|side| &side.reverted).unique().collect_vec();
+        let enders = self.after.enders(key, found).map(|it| &it.id).collect_vec();
+        enders.len() == 1 && enders == reverted
     }
 
     /// What the key is to have in that use, if it has no value for it. There are several if the changes disagree.

@@ -14,7 +14,7 @@ use super::merging::{creates_a_feature, was_also_deleted};
 use super::{Lineage, Succession, Use, is_a_feature, is_same_land, lineage_key};
 use crate::past::{self, Past};
 use crate::reader::KeyReader;
-use crate::settle::{Act, is_a_disputed_deletion};
+use crate::settle::{Act, Kind, is_a_disputed_deletion};
 use crate::{BranchHead, CommitId, HeldCommit, Result, Sight, State, Update, Writers, is_on_a_depot};
 
 /// Answers for one branch.
@@ -154,6 +154,14 @@ impl<'a> Uses<'a> {
         was_also_deleted(&self.sight, &key, &writers)
     }
 
+    /// What the key had before the last commit whose change of it was reverted. That may have edited it first.
+    pub(super) fn before_the_last_revert(&self, key: &str) -> Result<Option<Option<Bytes>>> {
+        let acts = if self.is_on_a_depot { self.acts(&key.to_owned().into())? } else { Vec::new() };
+        let revert = acts.iter().rfind(|act| act.kind == Kind::Withdraw && act.lot.takes_a_use_back);
+        let first = acts.iter().find(|act| revert.is_some_and(|it| it.targets.contains(&act.id)));
+        Ok(first.filter(|act| !act.old.is_conflict()).map(|act| act.old.value().cloned()))
+    }
+
     /// The changes that were sides of the key's lineage when somebody resolved that.
     pub(super) fn once_disputed(&self, key: &str) -> Result<Vec<Succession>> {
         let acts = if self.is_on_a_depot { self.acts(&lineage_key(key))? } else { Vec::new() };
@@ -191,11 +199,10 @@ impl Trail<'_> {
         let (seen, mut found) = (self.seen_by(viewer)?, BTreeSet::new());
         for value in sides_like(state, value) {
             // A file's deletion may agree with a split's.
-            if let Some(late) = self.family.late_use(self.key, value) {
-                found.insert(late);
-                if value.is_some() {
-                    continue;
-                }
+            let late = self.family.late_use(self.key, value);
+            found.extend(late.clone());
+            if late.is_some() && value.is_some() {
+                continue;
             }
             let labels =
                 state.sides(None).into_iter().filter(|it| it.value == *value).flat_map(|it| it.commits);
@@ -208,8 +215,8 @@ impl Trail<'_> {
             }
             // By field, a side also names the writes that gave it only fields on which all sides agree.
             let latest = self.uses.sight.latest(writers.iter().map(|act| act.id))?;
-            writers.retain(|act| latest.contains(&act.id));
-            found.extend(writers.is_empty().then(|| self.family.undisputed(self.key).0));
+            writers.retain(|act| latest.contains(&act.id) && !(late.is_some() && act.adds_sides()));
+            found.extend((writers.is_empty() && late.is_none()).then(|| self.family.undisputed(self.key).0));
             for act in writers {
                 let rules = self.lineage_writers.contains(&act.id);
                 found.extend(self.in_write(act, (&self.lineage_after(act.id)?, rules), value)?);
