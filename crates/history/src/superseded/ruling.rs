@@ -256,11 +256,13 @@ impl Decision<'_> {
         losers.map(|it| it.before(key)).unique().collect()
     }
 
-    /// Whether just one change has ended that use, which is also the only one of the key that was reverted.
+    /// Whether that use has stood all along, and the one change that ended it is the key's only reverted one.
     fn was_only_reverted(&self, key: &str, found: &Use) -> bool {
         let reverted = self.after.sides(key).iter().flat_map(|side| &side.reverted).unique().collect_vec();
         let enders = self.after.enders(key, found).map(|it| &it.id).collect_vec();
-        enders.len() == 1 && enders == reverted
+        enders.len() == 1
+            && enders == reverted
+            && self.before.maker(found).is_none_or(|it| self.before.stands(it))
     }
 
     /// What the key is to have in that use, if it has no value for it. There are several if the changes disagree.

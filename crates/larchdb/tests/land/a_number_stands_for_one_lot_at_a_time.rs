@@ -365,3 +365,32 @@ fn keeping_a_files_late_edit_puts_the_change_in_question() {
         });
     }
 }
+
+#[test]
+fn a_parent_comes_back_without_the_sale_that_was_reverted_with_its_split() {
+    both_ways(|_, main, _| {
+        sell(main, "7", "Typo");
+        supersede(main, &["7"], &[("7", 0..4), ("21", 4..8)]);
+        let slip = commit(main);
+        sell(main, "7", "Wen");
+        main.revert(&slip).unwrap();
+        keep(main, "7", "Wen");
+        keep(main, "7*", "reverted");
+        keep(main, "7", "[8,0]");
+        assert_eq!((&map(main)[..], record(main, "7")), (FIRST, parcel("7", &(0..8))));
+    });
+}
+
+#[test]
+fn the_first_of_two_reverted_splits_can_stand_again() {
+    both_ways(|_, main, _| {
+        supersede(main, &["7"], HALVES);
+        supersede(main, &["21"], &[("21", 4..6), ("22", 6..8)]);
+        let slip = commit(main);
+        sell(main, "20", "Wen");
+        main.revert(&slip).unwrap();
+        keep(main, "20", "Wen");
+        keep(main, "20*", "origins");
+        assert_eq!(map(main), "20=0..4 21=4..8 8=8..16 9=16..24");
+    });
+}
