@@ -11,3 +11,5 @@
 **Test.** `a_lost_vans_work_is_refused_and_then_saved_as_sides`, in `crates/larchdb/tests/files/a_working_copy_keeps_the_last_copy_of_work.rs`.
 
 **Cost.** A replica that is behind the file must sync before it checks in. Each check-in lists up to 4,096 unmerged keys.
+
+**What the first fix missed,** as a review of it found. A lost van's work could be a side of a conflict alone (F2414). A device that did not hold it made the file forget it (F2416), and now refuses. A forced correction of that work made no write (F2417). See `the_other_work_of_a_lost_van_is_kept_too`.

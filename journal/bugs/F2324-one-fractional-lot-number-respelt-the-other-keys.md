@@ -9,3 +9,5 @@
 **Fix.** A working copy remembers that the column has whole numbers too. In an export, the stamp proves the key. A new row of an export still gets the key that its cell shows.
 
 **Test.** `one_fractional_number_respells_no_other_key`, in `crates/larchdb/tests/files/ordinary_files_are_read_rightly.rs`.
+
+**What the first fix missed,** as a review of it found. Larch 0.4 could not read the new kind of column (F2411), so it is stored as a flag.

@@ -6,6 +6,8 @@
 
 **Cause.** No rule doubted these.
 
-**Fix.** Each is refused with its cause. Garbling is known by its shape, one letter for each byte, so no code page needs naming.
+**Fix.** Each is refused with its cause.
 
 **Test.** `what_may_be_a_programs_damage_is_refused`, in `crates/larchdb/tests/files/ordinary_files_are_read_rightly.rs`.
+
+**What the first fix missed,** as a review of it found. Any word with as many letters as the old one had bytes was called garbled (F2410), so the letters must now be those of a code page. `spring 2024` could not be made exact (F2413).

@@ -23,11 +23,40 @@ pub const NEIGHBOURS: usize = 1000;
 pub const OTHER_SYSTEM: &str = "has another coordinate system than the other features";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredColumn", into = "StoredColumn")]
 pub struct Column {
     pub name: String,
     /// The property that it shows.
     pub field: String,
     pub kind: Kind,
+}
+
+/// Larch 0.4 knows no [`Kind::Number`], and a working copy may be checked in there.
+#[derive(Serialize, Deserialize)]
+struct StoredColumn {
+    name: String,
+    field: String,
+    kind: Kind,
+    #[serde(default)]
+    has_whole_numbers: bool,
+}
+
+impl From<Column> for StoredColumn {
+    fn from(Column { name, field, kind }: Column) -> StoredColumn {
+        let has_whole_numbers = kind == Kind::Number;
+        StoredColumn {
+            name,
+            field,
+            kind: if has_whole_numbers { Kind::Real } else { kind },
+            has_whole_numbers,
+        }
+    }
+}
+
+impl From<StoredColumn> for Column {
+    fn from(StoredColumn { name, field, kind, has_whole_numbers }: StoredColumn) -> Column {
+        Column { name, field, kind: if has_whole_numbers { Kind::Number } else { kind } }
+    }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! A cell that differs from what is stored, and the ways in which a program may have made it so.
 
+use encoding_rs::{WINDOWS_1250, WINDOWS_1251};
+
 use crate::Format;
 use crate::error::excerpt;
 use crate::key::with_line_feeds;
@@ -79,14 +81,18 @@ impl Change<'_> {
 
     /// Whether it is the stored text's UTF-8, read as if each byte were a letter.
     fn is_garbled(&self) -> bool {
+        // Programs differ on the bytes that Latin-1 leaves out.
         let is_read_as = |(byte, letter): (u8, char)| {
-            if byte.is_ascii() { letter == byte.into() } else { !letter.is_ascii() }
+            letter == byte.into() || (0x80..0xa0).contains(&byte) && !letter.is_ascii()
         };
         let Change { cell, stored, .. } = *self;
         self.exported_as.is_some()
             && !stored.is_ascii()
             && cell.chars().count() == stored.len()
-            && stored.bytes().zip(cell.chars()).all(is_read_as)
+            && (stored.bytes().zip(cell.chars()).all(is_read_as)
+                || [WINDOWS_1250, WINDOWS_1251]
+                    .iter()
+                    .any(|it| it.decode_without_bom_handling(stored.as_bytes()).0 == cell))
     }
 
     /// Why it may be no edit, though it is no mere respelling.

@@ -104,6 +104,19 @@ fn shown(file: &Connection) -> Result<Vec<(Choice, bool)>> {
     sides.collect()
 }
 
+/// The features and the deletions that the layer shows, with their keys.
+pub(super) fn sides(file: &Connection) -> Result<Vec<(String, Option<Bytes>)>> {
+    if table_in(file)?.is_none_or(|table| OWN.iter().any(|(name, _)| table.position(name).is_none())) {
+        return Ok(Vec::new());
+    }
+    let mut select = file.prepare(&format!(
+        "SELECT shown.{KEY}, side.feature FROM {LAYER} AS shown JOIN gpkg_larch_sides AS side ON side.name = shown.{SIDE}
+         WHERE shown.{KEY} NOTNULL AND (side.feature NOTNULL OR shown.larch_note = 'deleted')"
+    ))?;
+    let side = |row: &rusqlite::Row| Ok((row.get(0)?, row.get::<_, Option<Vec<u8>>>(1)?.map(Bytes::from)));
+    select.query_and_then([], side)?.collect()
+}
+
 /// Refuses any edit of the layer but a mark, since the next refresh would wipe it.
 fn check_is_unedited(file: &Connection, about: &About, notes: &mut Vec<String>) -> Result<()> {
     let mut select = file.prepare("SELECT name, feature FROM gpkg_larch_sides")?;

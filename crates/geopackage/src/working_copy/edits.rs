@@ -80,6 +80,8 @@ pub struct Edits {
     pub overruled: BTreeSet<String>,
     /// Why the deletions look like a slip, if they do.
     pub suspect_deletions: Option<String>,
+    /// The same for edited cells.
+    pub suspect_cells: Option<String>,
     /// Why some row seems to need another key than it has, if one does.
     pub misfiled: Option<String>,
     /// Why some row may be meant to have either of two keys, if one may.
@@ -291,6 +293,7 @@ impl WorkingCopy {
             )
         }));
         found.notes.extend(reader.note());
+        found.suspect_cells = reader.doubt();
         found.suspect_deletions = self.suspect_deletions(&found, &offspring)?;
         Ok(found)
     }

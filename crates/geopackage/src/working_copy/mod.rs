@@ -338,12 +338,14 @@ impl WorkingCopy {
     }
 
     /// Visits what the last refresh left for each key that the file has ever shown, unless it left that out of date.
+    /// The sides of conflicts come last.
     pub fn each_shown<E: From<crate::Error>>(
         &self,
         mut visit: impl FnMut(String, Option<Bytes>) -> Result<(), E>,
     ) -> Result<(), E> {
         let bases = Bases(&self.file);
         let gone = bases.gone()?.into_iter().map(|key| (key, None));
+        let gone = gone.chain(conflicts::sides(&self.file)?);
         bases.all(|current| {
             let all = current.map(|base| (base.key, base.value)).chain(gone);
             all.filter(|(key, _)| !self.about.lingering.contains(key))

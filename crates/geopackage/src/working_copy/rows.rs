@@ -82,6 +82,8 @@ pub struct Reader<'a> {
     is_rewritten: bool,
     /// The columns in which it has.
     respelt: Mutex<BTreeSet<&'a str>>,
+    /// Those in which an edit may be its damage.
+    doubted: Mutex<BTreeSet<&'a str>>,
 }
 
 impl<'a> Reader<'a> {
@@ -97,7 +99,15 @@ impl<'a> Reader<'a> {
             key,
             is_rewritten: writing != Writing::InPlace,
             respelt: Mutex::default(),
+            doubted: Mutex::default(),
         }
+    }
+
+    /// Why some edits look like a slip, if they do.
+    pub fn doubt(&self) -> Option<String> {
+        let columns = self.doubted.lock().unwrap_or_else(PoisonError::into_inner);
+        (!columns.is_empty())
+            .then(|| format!("the program that wrote the layer may have cut short some cells of {columns:?}"))
     }
 
     /// A note on the cells that differed, and were taken for no edit.
@@ -129,7 +139,10 @@ impl<'a> Reader<'a> {
                 let mut json =
                     kind.json(cell, had).map_err(|problem| format!("{:?} {problem}", column.name))?;
                 if self.is_rewritten {
-                    let Some(edited) = edit_in_a_layer(&column.name, &json, had)? else {
+                    let Some(edited) = edit_in_a_layer(&column.name, &json, had).unwrap_or_else(|_| {
+                        self.doubted.lock().unwrap_or_else(PoisonError::into_inner).insert(&column.name);
+                        Some(json.clone())
+                    }) else {
                         self.respelt.lock().unwrap_or_else(PoisonError::into_inner).insert(&column.name);
                         continue;
                     };

@@ -78,6 +78,7 @@ impl WorkingCopy {
             choices: conflicts::choices(file, about, &mut notes)?,
             overruled: Default::default(),
             suspect_deletions: None,
+            suspect_cells: None,
             misfiled: None,
             ambiguous_key: None,
             notes,

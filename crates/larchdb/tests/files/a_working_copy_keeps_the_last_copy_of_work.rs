@@ -106,3 +106,24 @@ fn a_file_that_is_moved_leaves_a_trials_work_on_its_branch() {
     let done = Work { branch: work.branch, ..trial }.set("b", "use", "farm").force();
     assert_eq!((counts(&done), done.saved.conflict_count()), ([0, 1, 0, 1], 0));
 }
+
+#[test]
+fn the_other_work_of_a_lost_van_is_kept_too() {
+    let fleet = fleet_with(["a", "b", "c"]);
+    let lost = fleet.van("van-1");
+    let work = Work::of(&lost, &Extent::default());
+    home(&fleet.depot).put("a", lot("a", "Wen", "wood")).unwrap();
+    fleet.sync(&lost);
+    assert_eq!(work.set("a", "owner", "Buyer").set("b", "owner", "Slip").checkin().joined, ["a"]);
+
+    let tablet = device(&fleet, "tablet", &Coverage::from(KeyRange::from("c".."d")));
+    Work { branch: home(&tablet), ..work.copied("tablet") }.is_refused("does not hold that key");
+    let work = Work { branch: home(&fleet.depot), ..work };
+    work.set("b", "owner", "Ines").is_refused("shows work on \"a\", \"b\" that");
+    assert_eq!(work.force().joined, ["a"]);
+    fleet.sync(&lost);
+    assert_eq!(
+        states(&main_of(&fleet.depot))[&b"b"[..]],
+        ["Ines", "Slip"].map(|it| Some(lot("b", it, "wood").into()))
+    );
+}

@@ -202,6 +202,7 @@ fn one_fractional_number_respells_no_other_key() {
     let (_dir, depot) = depot_with(["1", "2.5", "3"].map(record));
     assert!(import(&depot, File::open(export_layer(&depot).path).unwrap()).unwrap().counts.is_idle());
     let work = Work::of(&depot, &Extent::default());
+    assert!(!work.texts("SELECT json FROM gpkg_larch_about")[0].contains("Number"), "Larch 0.4 must read it");
     assert!(work.draw("7").checkin().saved.contains("7").unwrap());
     work.draw("3").is_refused("both have the key \"3\"");
 }
@@ -241,4 +242,16 @@ fn a_record_that_cannot_fit_is_refused_before_it_is_converted() {
     // It is not even JSON.
     let wide = format!("[{{\"lot\":\"w\"{}}}]", ",f".repeat(33 << 20));
     assert!(import(&depot, wide.as_bytes()).unwrap_err().to_string().contains("it is too long"));
+}
+
+#[test]
+fn edits_that_only_resemble_damage_are_saved() {
+    for (stored, edited) in [("Иван", "Владимир"), ("李", "王小明"), ("spring 2024", "2024-04-15")]
+    {
+        assert_eq!(round_trip(Format::Csv, &format!(r#""a":"{stored}""#), [stored, edited]), Ok(1));
+    }
+    let (_dir, depot) = depot_with([("a".into(), lot("a", "Ines", "2020-06-07T10:30:45"))]);
+    let work = Work::of(&depot, &Extent::default());
+    work.write(work.copied("frame").set("a", "use", "2020-06-07")).is_refused("cut short some cells");
+    assert_eq!(text(&work.force().saved, "a"), Some(lot("a", "Ines", "2020-06-07")));
 }

@@ -6,7 +6,7 @@ use larch_geopackage::{Edits, Stashed, WorkingCopy};
 
 use super::receipts::Copies;
 use super::standing;
-use crate::{Branch, Result, Snapshot};
+use crate::{Branch, Error, Result, Snapshot};
 
 /// Each key with the record that the file shows, or showed until the crew edited it.
 pub type MissingWork = BTreeMap<String, Option<Stashed>>;
@@ -24,10 +24,17 @@ pub fn find(
     let is_kept = standing::is_kept_beside(copy.origin(), branch, version)?;
     copy.each_shown(|key, value| -> Result<()> {
         let is_held = version.coverage().is_none_or(|held| held.contains(key.as_bytes()));
-        if is_held
-            && !(is_kept && found.of(&key).is_none())
-            && suspects.include(&key)
-            && !version.state(&key)?.holds(&value)
+        if is_kept && found.of(&key).is_none() || !suspects.include(&key) {
+            return Ok(());
+        }
+        if !is_held {
+            // A refresh would make the file forget that this work may be missing.
+            return Err(Error::Invalid(format!(
+                "the file may show work on {key:?} that the fleet lacks, and this device does not hold that key. Sync, or \
+                 check the file in on a van"
+            )));
+        }
+        if !version.state(&key)?.holds(&value)
             && !found.of(&key).map_or(Ok(false), |edit| copies.has_saved(edit))?
         {
             missing.insert(key, found.stash.keep(value, None)?);

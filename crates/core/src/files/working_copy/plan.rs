@@ -58,7 +58,7 @@ impl<'a> Plan<'a> {
         let in_families = BTreeSet::from_iter(families.iter().flat_map(Family::keys));
         for edit in &found.edits {
             let (is_repeat, is_ahead) = (copies.may_have_saved(edit)?, missing.contains_key(&edit.key));
-            plan.add(edit, is_repeat, is_ahead || in_families.contains(&edit.key))?;
+            plan.add(edit, is_repeat, is_ahead, in_families.contains(&edit.key))?;
         }
         for (key, shown) in missing.iter().filter(|(key, _)| found.of(key).is_none()) {
             if !plan.writes.contains_key(key.as_bytes()) {
@@ -161,8 +161,9 @@ impl<'a> Plan<'a> {
     }
 
     /// If an edit `is_repeat` and the branch lacks it, somebody may have corrected it. So it replaces nothing. One that
-    /// `is_whole` is part of a split or join, or rests on work that the branch lacks.
-    fn add(&mut self, edit: &Edit, is_repeat: bool, is_whole: bool) -> Result<()> {
+    /// `is_ahead` rests on work that the branch lacks.
+    fn add(&mut self, edit: &Edit, is_repeat: bool, is_ahead: bool, is_in_a_family: bool) -> Result<()> {
+        let is_whole = is_ahead || is_in_a_family;
         let (key, [base, edited]) = (Bytes::from(edit.key.clone()), edit.records()?);
         if key.len() > crate::MAX_KEY {
             return Err(Error::Invalid(format!(
@@ -185,7 +186,7 @@ impl<'a> Plan<'a> {
             base: base.as_ref(),
             edited: edited.as_ref(),
             is_whole: edit.takes_over_key || edit.is_redrawn || is_whole,
-            may_be_repeat: is_doubted || is_chosen || is_whole,
+            may_be_repeat: is_doubted || is_chosen || is_in_a_family,
         };
         let changes =
             || Ok(Changes { shown: edit.lineage.clone(), now: changes_of(&self.report.saved, &edit.key)? });
