@@ -33,6 +33,14 @@ None of the options that were not taken was built, so they have no numbers.
 
 ## Results
 
+| Build | Stories that fail | Explicit decisions refused |
+|---|--:|--:|
+| 0.4.0 | 15% of 2,000 | 2.5% |
+| This rule alone | 21 of 1,500, all over a withdrawn split | 3.5% |
+| With rule 18 for splits | 0 of 1,000 | 6.4% |
+
+A plain `reject` is refused in 46% of tries, up from 23%, since it no longer takes values. Stories with `undo`, merging by field, a device or a restore found a pick that overwrote a kept save, which is fixed, and [R2201](bugs/R2201-by-field-a-rejected-creation-returns-as-a-side.md), which is open.
+
 `review/` went from 4,018 lines to 3,610. The selection that `reject` and `revert` share adds about 440 elsewhere, so the whole is no shorter.
 
 ## Costs
