@@ -355,6 +355,16 @@ impl Laying<'_> {
         let (mut fields, mut outlines, mut fid) = (Fields::new(), Vec::new(), None);
         for (field, (name, mut json)) in row.fields.into_iter().enumerate() {
             let name = name_in_table(name);
+            // GDAL makes up a number for each row that has no id.
+            if self.overlay.row_numbers.as_deref() == Some(&*name)
+                && let Some(old) = old.filter(|_| !self.is_edition)
+            {
+                match stored_name(&name).and_then(|stored| old.fields.get(stored)) {
+                    None => continue,
+                    Some(id) if id == "null" => json = "null".into(),
+                    Some(_) => {}
+                }
+            }
             let stored = stored_name(&name).and_then(|stored| text_of(old?.fields.get(stored)?).ok());
             // A table that has lost its stamps may still have its guards.
             let kept_guard = self.overlay.is_table

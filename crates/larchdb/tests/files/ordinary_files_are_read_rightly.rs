@@ -226,6 +226,19 @@ fn a_primary_key_that_may_be_data_is_read_or_named() {
 }
 
 #[test]
+fn a_record_with_no_id_is_not_given_its_rows_number() {
+    let with_id = |key, id| lot(key, "Ines", "wood").replace(r#"{"lot""#, &format!(r#"{{{id}"lot""#));
+    let records = [("a", r#""id":1,"#), ("b", ""), ("c", r#""id":null,"#)];
+    let (_dir, depot) = depot_with(records.map(|(key, id)| (key.into(), with_id(key, id))));
+    let layer = export_layer(&depot);
+    layer.sql("ALTER TABLE features DROP COLUMN id; ALTER TABLE features RENAME COLUMN fid TO id");
+    let done = import(&depot, File::open(&layer.path).unwrap()).unwrap();
+    for (key, id) in records {
+        assert_eq!(text(&done.saved, key), Some(with_id(key, id)));
+    }
+}
+
+#[test]
 fn a_working_copys_own_columns_are_never_stored() {
     let (_dir, depot) = depot_with([]);
     let done = import(&depot, &b"lot,larch_row,larch_parents\na,r1_1,b\n"[..]).unwrap();
