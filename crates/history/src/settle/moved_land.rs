@@ -8,7 +8,7 @@ use itertools::Itertools;
 use larch_formats::fit::OUTLINES;
 
 use super::fields::{members, name_of_value};
-use super::replacing::{Judge, targets_of};
+use super::replacing::Judge;
 use super::whole_lots::is_resolved;
 use super::{Act, Case, Kind};
 use crate::{Result, Side, State};
@@ -114,8 +114,8 @@ fn displaces(case: &Case, judge: &Judge, mover: usize, editor: usize) -> Result<
     let would_merge = edit.is_by_field || moved.kind == Kind::Withdraw && edit.is_plain();
     // Under rule 18, a withdrawal takes no land from an edit that had never seen that land.
     let mut was_made_on_it = !moved.lot.keeps_lots_whole || moved.targets.is_empty();
-    for target in targets_of(case, mover) {
-        was_made_on_it = was_made_on_it || case.saw(editor, target)?;
+    for &target in &moved.targets {
+        was_made_on_it = was_made_on_it || edit.id == Act::DRAFT || case.sight.saw(edit.id, target)?;
     }
     Ok(would_merge
         && was_made_on_it

@@ -73,6 +73,9 @@ pub fn with_strays(
         sides.push(side.clone());
         writers.insert(act.id);
     }
+    for side in &mut sides {
+        side.commits.extend(strays.values().unique().map(|&taker| case.acts[taker].id.short()));
+    }
     writers.extend(strays.values().map(|&taker| case.acts[taker].id));
     let state = State::from_sides(sides);
     writers.retain(|_| state.is_conflict());

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::{Lineage, Succession, Use, lineage_key, name_of_side};
+use super::{Lineage, Succession, Use, is_same_land, lineage_key, name_of_side};
 use crate::{Result, State};
 
 #[derive(Clone, Default)]
@@ -66,7 +66,9 @@ impl Family {
         let makers = self.at(key).filter(|it| !it.is_listed_at(key) && it.follows.get(key) == followed);
         let makers = makers.filter(|it| {
             change.is_listed_at(key)
-                && (self.stands(it) || !self.stands(change) && change.before(key).is_some())
+                && (self.stands(it)
+                    || !self.stands(change) && change.before(key).is_some()
+                    || is_same_land(&it.after(key), &change.before(key)))
         });
         match makers.max_by_key(|it| (it.after(key) == change.before(key), self.stands(it))) {
             Some(maker) => Some(maker.id.clone()),

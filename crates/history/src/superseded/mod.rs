@@ -166,6 +166,10 @@ impl Succession {
         self.into.0.get(key).cloned()
     }
 
+    pub fn marks_children(&self) -> bool {
+        self.marks_children
+    }
+
     /// Whether the key's lineage lists this change, as long as it stands.
     pub fn is_listed_at(&self, key: &str) -> bool {
         self.marks_children || self.from.0.contains_key(key)

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 
 use super::family::Family;
-use super::{Lineage, Succession, Use, Uses, lineage_key};
+use super::{Lineage, Succession, Use, Uses, is_same_land, lineage_key};
 use crate::{Error, Result, State};
 
 /// The states that follow from resolving some conflicts. It reads keys through `state`, and then through its own writes.
@@ -87,7 +87,15 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
     /// Follows up the choice of a value for a record that was in conflict. If that is of another use than the key's
     /// lineage says, then which changes stand is a conflict too.
     pub fn keep_side(&mut self, key: &str, chosen: &Option<Bytes>) -> Result<()> {
-        let family = Family::of(key, |key| self.state(key))?;
+        let family = match Family::of(key, |key| self.state(key)) {
+            // A device needs no relatives of a lot to choose between edits that leave its outline alone.
+            Err(Error::NotHeld(_))
+                if self.state(key.as_bytes())?.values().all(|it| is_same_land(it, chosen)) =>
+            {
+                return Ok(());
+            }
+            family => family?,
+        };
         let (uses, now) = (self.uses_of(&family, key, chosen)?, family.use_now(key));
         // Where an edit agrees with what a change left, the edit is what was chosen.
         let is_an_edit = |it: &&Use| family.maker(it).is_none_or(|change| change.after(key) != *chosen);
@@ -105,6 +113,17 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             if found.is_some() && family.maker(found).is_none() {
                 chosen.as_ref().map_or(Ok(()), |_| Err(cannot_stand(key)))?;
                 self.dropped.insert(format!("the deletion of {key}, which was a piece of an undone change"));
+                continue;
+            }
+            // Only its parents' lineages can offer a change of Larch 0.4.
+            if let Some(parent) =
+                family.maker(found).filter(|it| !it.is_listed_at(key)).and_then(|it| it.parents().next())
+            {
+                if !family.sides(parent).iter().flat_map(Lineage::ids).any(|id| Some(id) == found.as_ref()) {
+                    let (stored, side) =
+                        (self.state(&lineage_key(parent))?, family.lineage_to(parent, found));
+                    self.writes.insert(lineage_key(parent), stored.joined(&side.value(), self.author));
+                }
                 continue;
             }
             let side = family.lineage_to(key, found);

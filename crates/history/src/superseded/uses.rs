@@ -81,13 +81,32 @@ impl<'a> Uses<'a> {
         self.head.working.state(self.sight.session, key)
     }
 
+    /// Whether only a depot can tell what choosing a side of the key would do. An undone or rejected change leaves no
+    /// lineage, but merging names the commit that took it back on every side, and not its author.
+    fn needs_a_depot(&self, key: &str) -> Result<bool> {
+        let State::Conflict(sides) = self.state(key.as_bytes())? else { return Ok(false) };
+        let is_on_all = |commit: &String| sides.iter().all(|side| side.commits.contains(commit));
+        Ok(!self.is_on_a_depot
+            && sides[0].commits.iter().any(is_on_all)
+            && !sides[0].authors.iter().any(|author| sides.iter().all(|side| side.authors.contains(author)))
+            && self.state(&lineage_key(key))? == State::Settled(None))
+    }
+
     /// Those of `keys` that have a lineage, or are known to have had one.
     pub fn with_lineage(&self, keys: Vec<String>) -> Result<Vec<String>> {
         let (lineages, keys): (Vec<_>, Vec<_>) =
             keys.into_iter().map(|it| (lineage_key(&it), it)).sorted().unzip();
         let stored = self.head.working.contents.get_many_unloaded(self.sight.session, &lineages)?;
         let writers = if self.is_on_a_depot { self.writers(&lineages)? } else { Vec::new() };
-        let had_one = |at: usize| stored[at].is_some() || writers.get(at).is_some_and(|it| !it.is_empty());
+        let mut are_hidden = Vec::new();
+        for key in keys.iter().filter(|_| !self.is_on_a_depot) {
+            are_hidden.push(self.needs_a_depot(key)?);
+        }
+        let had_one = |at: usize| {
+            stored[at].is_some()
+                || are_hidden.get(at) == Some(&true)
+                || writers.get(at).is_some_and(|it| !it.is_empty())
+        };
         Ok(keys.into_iter().enumerate().filter_map(|(at, key)| had_one(at).then_some(key)).collect())
     }
 
@@ -102,6 +121,7 @@ impl<'a> Uses<'a> {
             (_, lineage) if self.is_on_a_depot => {
                 self.trail(family, key)?.in_saves(state, &lineage, value)?
             }
+            _ if self.needs_a_depot(key)? => return Ok(BTreeSet::new()),
             _ => return Ok(by_values(family, key, &state, value)),
         };
         Ok(found.into_iter().map(|it| with_unlisted_maker(family, key, it, value)).collect())
@@ -159,6 +179,8 @@ impl<'a> Uses<'a> {
         let acts = if self.is_on_a_depot { self.acts(&key.to_owned().into())? } else { Vec::new() };
         let revert = acts.iter().rfind(|act| act.kind == Kind::Withdraw && act.lot.takes_a_use_back);
         let first = acts.iter().find(|act| revert.is_some_and(|it| it.targets.contains(&act.id)));
+        // What follows a revert may be its cancelling.
+        let first = first.filter(|act| act.targets.is_empty());
         Ok(first.filter(|act| !act.old.is_conflict()).map(|act| act.old.value().cloned()))
     }
 
@@ -265,7 +287,8 @@ impl Trail<'_> {
 
 /// Among the standing `acts`. A record that merging has made is no write's value, and may owe something to any of them.
 fn may_have_written<'a>(acts: &[&'a Act], value: &Option<Bytes>) -> Vec<&'a Act> {
-    let withdrawn = BTreeSet::from_iter(acts.iter().flat_map(|act| &act.targets));
+    let in_force = acts.iter().filter(|act| !acts.iter().any(|later| later.targets.contains(&act.id)));
+    let withdrawn = BTreeSet::from_iter(in_force.flat_map(|act| &act.targets));
     let mut found = acts.to_vec();
     found.retain(|act| act.targets.is_empty() && !withdrawn.contains(&act.id));
     let gives_it = |act: &&Act| act.new.holds(value) && !(act.adds_sides() && act.old.holds(value));
@@ -303,6 +326,23 @@ fn by_values(family: &Family, key: &str, state: &State, value: &Option<Bytes>) -
     let (known, now) = (family.known_values(key), family.undisputed(key).0);
     let before_now = family.maker(&now).map(|last| family.use_before(last, key));
     let mut found = BTreeSet::new();
+    // A deletion looks just like a change that frees the key, so only the record that it found can tell them apart.
+    if state.is_conflict()
+        && state.holds(&None)
+        && state.values().all(|side| family.late_use(key, side).is_none())
+        && let Some(base @ Some(_)) = state.base()
+    {
+        let of_base = Some(matching(family, key, &base)).filter(|it| !it.is_empty());
+        let only_with_land = by_values_of_record(family, key, state, &base);
+        let is_present =
+            |uses: &BTreeSet<Use>| uses.iter().eq([&now]) && family.enders(key, &now).next().is_none();
+        let was_freed = family.maker(&now).is_some_and(|last| last.after(key).is_none());
+        if is_present(of_base.as_ref().unwrap_or(&only_with_land)) {
+            return [now].into();
+        } else if of_base.is_none() && was_freed {
+            return found;
+        }
+    }
     for side in sides_like(state, value) {
         let late = family.late_use(key, side);
         let mut uses = late.clone().map_or_else(|| matching(family, key, side), |late| [late].into());
@@ -312,6 +352,7 @@ fn by_values(family: &Family, key: &str, state: &State, value: &Option<Bytes>) -
         } else if is_a_disputed_deletion(state) && side.is_none() {
             uses.extend(state.values().flat_map(|record| by_values_of_record(family, key, state, record)));
         } else if side.is_none()
+            && state.is_conflict()
             && uses.iter().any(|it| family.maker(it).is_some_and(|it| !family.stands(it)))
         {
             // A fallen change no longer frees the key, so somebody has deleted what came back.

@@ -394,3 +394,65 @@ fn the_first_of_two_reverted_splits_can_stand_again() {
         assert_eq!(map(main), "20=0..4 21=4..8 8=8..16 9=16..24");
     });
 }
+
+#[test]
+fn a_van_takes_no_deletion_for_a_split() {
+    for (key, is_refused) in [("20", false), ("7", true)] {
+        let fleet = Fleet::with_keys(0);
+        let main = home(&fleet.depot);
+        main.put("7", parcel("7", &(0..8))).unwrap();
+        supersede(&main, &["7"], HALVES);
+        main.put("7", parcel("7", &(30..34))).unwrap();
+        let [seller, deleter] = ["van-1", "van-2"].map(|name| fleet.van(name));
+        sell(&home(&seller), key, "Wen");
+        home(&deleter).delete(key).unwrap();
+        [&seller, &deleter].into_iter().for_each(|van| _ = fleet.sync(van));
+        let resolved = home(&deleter).resolve(KeyRange::ALL, &Choice::Side(is_refused.into()));
+        assert_eq!((resolved.is_err(), open(&home(&deleter)).len()), (is_refused, is_refused.into()));
+    }
+}
+
+#[test]
+fn a_sale_on_a_reverted_outline_conflicts_with_the_old_one() {
+    both_ways(|depot, main, other| {
+        let reshaping = commit_edit(main, Edit::put("7", parcel("7", &(1..8))));
+        depot.integrate().unwrap();
+        other.merge("main").unwrap();
+        sell(other, "7", "Wen");
+        main.revert(&reshaping.short()).unwrap();
+        merge(depot, other);
+        assert_eq!(open(main), ["7"]);
+    });
+}
+
+#[test]
+fn a_van_leaves_work_on_a_vanished_split_to_a_depot() {
+    let fleet = Fleet::with_keys(0);
+    let main = home(&fleet.depot);
+    commit_edit(&main, Edit::put("7", parcel("7", &(0..8))));
+    supersede(&main, &["7"], HALVES);
+    let (split, van) = (commit(&main), fleet.van("van-1"));
+    sell(&home(&van), "20", "Wen");
+    let note = main.revert(&split).unwrap().log().unwrap().next().unwrap().unwrap().id;
+    main.revert(&note.short()).unwrap();
+    fleet.sync(&van);
+    let refusal = home(&van).resolve(KeyRange::ALL, &Choice::Provisional).unwrap_err();
+    assert!(refusal.to_string().contains("resolve it on a depot"), "{refusal}");
+}
+
+#[test]
+fn a_split_whose_revert_was_cancelled_can_stand_or_fall() {
+    for (side, expected) in [("reverted", "7=0..8"), ("\"changes\":[{", "20=0..4 21=4..8")] {
+        let fleet = Fleet::with_keys(0);
+        let main = home(&fleet.depot);
+        main.put("7", parcel("7", &(0..8))).unwrap();
+        let van = fleet.van("van-1");
+        supersede(&home(&van), &["7"], HALVES);
+        let log = home(&van).revert(&commit(&home(&van))).unwrap();
+        let revert = log.log().unwrap().nth(1).unwrap().unwrap().id;
+        fleet.sync(&van);
+        main.revert(&revert.short()).unwrap();
+        keep(&main, "7*", side);
+        assert_eq!(map(&main), expected);
+    }
+}

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use larch_history::superseded::{Lineage, Succession, is_same_land, lineage_key, parent_of};
 use larch_history::{Change, State, Update};
 use larch_store::Session;
-use larch_tree::{KeyRange, Tree};
+use larch_tree::{Difference, KeyRange, Tree};
 
 use crate::replica::HeadEdit;
 use crate::{Error, Result};
@@ -59,6 +59,7 @@ pub fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<
     for (key, ..) in &left {
         standing.extend(sides(&working.state(session, key)?)?.iter().flat_map(Lineage::ids).cloned());
     }
+    require_old_changes_as_left(edit, changes, &withdrawn)?;
     let had_any = !withdrawn.changes.is_empty();
     withdrawn.changes.retain(|id, _| standing.contains(id));
     for (key, (state, written), rules) in left {
@@ -89,25 +90,24 @@ pub fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<
             return Err(moved_on(lot, "is no longer as it left it; revert the later work on that lot first"));
         }
     }
-    require_old_children_as_left(edit, changes, &withdrawn)?;
     Ok(withdrawn)
 }
 
-/// A change of Larch 0.4 gave its children no lineage, so merging cannot tell what was built on them.
-fn require_old_children_as_left(edit: &HeadEdit, changes: &[Change], withdrawn: &Withdrawn) -> Result<()> {
+/// A change of Larch 0.4 gave its children no lineage, so merging cannot tell what was built on its keys.
+fn require_old_changes_as_left(edit: &HeadEdit, changes: &[Change], withdrawn: &Withdrawn) -> Result<()> {
     for made in withdrawn.changes.values() {
-        for child in made.keys().filter(|key| !made.is_listed_at(key)) {
-            let now = edit.head.working.state(&edit.session, child.as_bytes())?;
+        for lot in made.keys().filter(|_| !made.marks_children()) {
+            let now = edit.head.working.state(&edit.session, lot.as_bytes())?;
             let mut left = None;
             for change in changes {
                 let [old, new] =
-                    [change.before, change.after].map(|it| it.state(&edit.session, child.as_bytes()));
+                    [change.before, change.after].map(|it| it.state(&edit.session, lot.as_bytes()));
                 let new = new?;
                 left = if old? == new { left } else { Some(new) };
             }
             if left.is_some_and(|left| !left.values().all(|it| now.holds(it))) {
                 return Err(moved_on(
-                    child,
+                    lot,
                     "is no longer as it left it; revert the later work on that lot first",
                 ));
             }
@@ -152,6 +152,16 @@ pub fn record_revert(edit: &mut HeadEdit, withdrawn: &Withdrawn) -> Result<()> {
 pub fn resolves_a_lineage(session: &Session, save: Change) -> Result<bool> {
     let settled = save.before.conflicts.diff(session, save.after.conflicts, KeyRange::ALL);
     Ok(settled.process_results(|mut all| all.any(|it| it.new.is_none() && parent_of(&it.key).is_some()))?)
+}
+
+/// Whether the save has a change of Larch 0.4. Only a revert of that conflicts with work on its children.
+pub fn has_an_old_change(session: &Session, save: Change) -> Result<bool> {
+    let changed = save.before.contents.diff(session, save.after.contents, KeyRange::ALL);
+    let is_old = |it: Difference| {
+        let [old, new] = [&it.old, &it.new].map(|value| Lineage::read(value.as_ref()));
+        new.changes.iter().any(|change| !change.marks_children() && !old.ids().contains(&change.id))
+    };
+    Ok(changed.filter_ok(|it| parent_of(&it.key).is_some()).process_results(|mut all| all.any(is_old))?)
 }
 
 impl HeadEdit<'_> {

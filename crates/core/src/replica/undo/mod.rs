@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use shared::save_shared;
 pub use trim::trim;
 
-use super::superseding::resolves_a_lineage;
+use super::superseding::{has_an_old_change, resolves_a_lineage};
 use super::{Branch, HeadEdit, Policy, Snapshot, current};
 use crate::tables::{HELD_BY, MOVES, RESTATED_BY, Stored};
 use crate::{Error, Result};
@@ -161,6 +161,11 @@ impl Branch {
                         "resolves a split or join, and is in a commit",
                         commit,
                     ));
+                }
+                if let Some(commit) = holder
+                    && has_an_old_change(&edit.session, last.change)?
+                {
+                    return Err(refusal(&place, "save", "is a split or join by an earlier release", commit));
                 }
                 if let Some(old) = holder
                     && !last.form.is_format_1()
