@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 pub use std::os::fd::AsFd as Stream;
+use std::path::Path;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -21,4 +22,9 @@ pub fn has_lost_its_reader(stream: impl Stream) -> io::Result<bool> {
 /// Lets a pipe hold so many bytes, if the system allows. Any other stream is left alone.
 pub fn resize_pipe(stream: impl Stream, bytes: usize) {
     _ = rustix::pipe::fcntl_setpipe_size(stream, bytes);
+}
+
+/// Whether `path` is one of the system's names for this process's standard output.
+pub fn names_standard_output(path: &Path) -> bool {
+    ["/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"].iter().any(|name| path == Path::new(name))
 }
