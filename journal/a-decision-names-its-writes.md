@@ -39,6 +39,8 @@ None of the options that were not taken was built, so they have no numbers.
 | This rule alone | 21 of 1,500, all over a withdrawn split | 3.5% |
 | With rule 18 for splits | 0 of 1,000 | 6.4% |
 
+Of 800 fresh stories, one failed: [R2202](bugs/R2202-a-disputed-split-offers-a-reverted-value.md).
+
 A plain `reject` is refused in 46% of tries, up from 23%, since it no longer takes values. Stories with `undo`, merging by field, a device or a restore found a pick that overwrote a kept save, which is fixed, and [R2201](bugs/R2201-by-field-a-rejected-creation-returns-as-a-side.md), which is open.
 
 `review/` went from 4,018 lines to 3,610. The selection that `reject` and `revert` share adds about 440 elsewhere, so the whole is no shorter.
