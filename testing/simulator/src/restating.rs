@@ -2,7 +2,7 @@
 
 use larch_model::oracle::Grain;
 use larch_model::{Sides, Value};
-use larchdb::{Branch, Bytes, CommitId, KeyRange, Mark, Replica, Result, Update};
+use larchdb::{Branch, Bytes, CommitId, KeyRange, Mark, Replica, Result, Role, Update};
 
 use crate::Check;
 use crate::audit::holds;
@@ -108,9 +108,15 @@ impl World {
     /// Whether the branch takes back no merged write to the key, and a depot would merge its commits to just that value.
     /// Such a key is marked once mainline has overtaken its writes, but a save of that value has nothing to add.
     fn is_no_guess(&self, branch: &Seen, key: &Bytes, value: &Value) -> bool {
-        let (oracle, sight) = (&self.history.oracle, &branch.sight);
-        oracle.withdrawn_by(&sight.pending, key).is_subset(&sight.pending)
-            && oracle.judge_mainline(&sight.all().copied().collect(), key, &value.clone().into()).is_ok()
+        let pending = &branch.sight.pending;
+        self.history.oracle.withdrawn_by(pending, key).is_subset(pending)
+            && self.merges_to(branch, key, value)
+    }
+
+    /// Whether the oracle takes just that value for the merge of the branch's commits.
+    fn merges_to(&self, branch: &Seen, key: &Bytes, value: &Value) -> bool {
+        let commits = branch.sight.all().copied().collect();
+        self.history.oracle.judge_mainline(&commits, key, &value.clone().into()).is_ok()
     }
 
     /// Whether a pending edit of fields disputes mainline's record, and its side of that conflict may be `value`.
@@ -138,7 +144,10 @@ impl World {
             let is_held = sides(&model.working, key) != sides(&model.sealed.contents, key)
                 || self.is_no_guess(&model.sealed, key, value)
                 || model.sealed.sight.pending.iter().any(writes_it);
-            if !is_held && self.may_become_a_side(&model.sealed, key, value) {
+            // A depot looks up what a withdrawal leaves, so it needs no commit. Mainline then owes the value.
+            let is_looked_up =
+                || self.machines[index].role == Role::Depot && self.merges_to(&model.sealed, key, value);
+            if !is_held && (is_looked_up() || self.may_become_a_side(&model.sealed, key, value)) {
                 let writers = oracle.writers(key, model.sealed.sight.all());
                 self.history.owed_sides.push((key.clone(), writers, value.clone()));
                 continue;
@@ -230,6 +239,55 @@ fn a_van_refuses_to_restate_only_once_it_has_dropped_the_reverted_change() {
             then(world, 10.0, |it| it.commit(0, "key", "office")).await;
             then(world, 10.0, |it| it.sync(1, 0)).await;
             then(world, 1.0, |it| restate(it, variation == 1)).await;
+        },
+    );
+}
+
+/// A depot's branch takes back a merged write, and then mainline overtakes it. The key is marked, but it is no guess.
+#[test]
+fn a_depot_that_saves_the_value_which_its_withdrawal_left_keeps_that_value() {
+    use larchdb::Edit;
+
+    use crate::crew::Task;
+    use crate::lessons::{fleet, rehearse, then};
+
+    let depot = |it: &World| it.machines[0].replica.clone().unwrap();
+    let take_back = |it: &mut World, puts_back: bool| {
+        it.commit(0, "key", "new");
+        let trial = depot(it).create_branch("trial", "main").unwrap();
+        it.audit(0);
+        if puts_back {
+            it.save(0, "trial", vec![Edit::put("key", "old")]).unwrap();
+            trial.commit("").unwrap();
+        } else {
+            it.revert(0, &trial, *it.history.commits.keys().max().unwrap()).unwrap();
+        }
+        it.audit(0);
+    };
+    let merge = |it: &mut World, source: &str, into: &str| {
+        depot(it).branch(into).unwrap().merge(source).unwrap();
+        it.work(0, Task::Commit);
+    };
+    let save_it_again = |it: &mut World| {
+        assert!(depot(it).snapshot("trial").unwrap().is_provisional("key").unwrap());
+        it.save(0, "trial", vec![Edit::put("key", "old")]).unwrap();
+    };
+    let is_on_mainline = |it: &mut World| {
+        let merged = depot(it).snapshot("main").unwrap().without_unmerged_work().unwrap();
+        assert_eq!(merged.get("key").unwrap(), Some("old".into()));
+    };
+    rehearse(
+        || fleet(1, 0, 0),
+        0..2,
+        "a mainline is made",
+        async |world, variation| {
+            then(world, 10.0, |it| it.commit(0, "key", "old")).await;
+            then(world, 10.0, |it| take_back(it, variation == 0)).await;
+            then(world, 10.0, |it| it.commit(0, "other", "value")).await;
+            then(world, 1.0, |it| merge(it, "main", "trial")).await;
+            then(world, 1.0, save_it_again).await;
+            then(world, 10.0, |it| merge(it, "trial", "main")).await;
+            then(world, 0.0, is_on_mainline).await;
         },
     );
 }
