@@ -456,3 +456,17 @@ fn a_split_whose_revert_was_cancelled_can_stand_or_fall() {
         assert_eq!(map(&main), expected);
     }
 }
+
+#[test]
+fn a_split_that_has_lost_is_not_reverted() {
+    both_ways(|depot, main, other| {
+        supersede(other, &["7"], HALVES);
+        commit(other);
+        supersede(other, &["21"], &[("22", 4..6), ("23", 6..8)]);
+        let loser = commit(other);
+        supersede(main, &["7"], &[("30", 0..1), ("31", 1..8)]);
+        merge(depot, other);
+        keep(main, "7*", "\"31\":");
+        assert!(main.revert(&loser).unwrap_err().to_string().contains("no longer as it left it"));
+    });
+}

@@ -60,11 +60,10 @@ pub fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<
         standing.extend(sides(&working.state(session, key)?)?.iter().flat_map(Lineage::ids).cloned());
     }
     require_old_changes_as_left(edit, changes, &withdrawn)?;
-    let had_any = !withdrawn.changes.is_empty();
     withdrawn.changes.retain(|id, _| standing.contains(id));
     for (key, (state, written), rules) in left {
         let (Some(lot), now) = (parent_of(&key), working.state(session, &key)?) else { continue };
-        if now.reads_like(&state) || had_any && withdrawn.changes.is_empty() && !rules {
+        if now.reads_like(&state) {
             continue;
         }
         let now = sides(&now)?;
