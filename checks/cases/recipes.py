@@ -60,7 +60,13 @@ def moved_device(scene: Scene) -> None:
     device.must("gc")
     scene.claim("it keeps the range meanwhile", _lots(device), equals=["lot3", "lot3/photo"])
     depot.must("reject", held)
+    scene.claim("two new keys for two deleted ones may be copies", len(depot.must("held")), at_least=1)
+    while rest := depot.must("held"):
+        depot.must("accept", str(rest[0]["commit"]))
     sync(depot, device, device)
+    scene.claim(
+        "the rejected deletions stay out", _lots(depot), equals=["lot1", "lot2", "lot3", "lot3/photo"]
+    )
     scene.claim("and then lets go", outcome(device, "get", "lot3"), equals="not_held")
     scene.claim("the depot has the photo", _has(scene, depot, "lot3/photo", photo), equals=True)
 

@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterator
 from math import inf
 
+from checks.record import Event
 from checks.rules.common import Record, of_kind
 
 ORDINARY = ("ok", "absent", "head_moved", "unknown", "unsent", "peer", "declined")
@@ -16,12 +17,19 @@ UNREADABLE_PARCEL = re.compile("parcel [0-9a-f]+ is damaged on this disk")
 """A parcel is only a copy, so one that cannot be read is dropped and made or fetched again."""
 
 
+def _keeps_written_off_values(event: Event) -> bool:
+    """A van may not be wiped while its tag has the last copy of what a write-off took."""
+    is_for_a_wipe = event.kind == "wait" and event.sent["until"] == "delivered"
+    return is_for_a_wipe and " edits on before-write-off-" in event.got.get("message", "")
+
+
 def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
     """An `excuse` lists the errors that a replica may give from then on, such as `disk` when it is full."""
     excused: dict[str, list[str]] = {}
     first_restore = min((event.start for event in of_kind(record, "restore")), default=inf)
     failed_reads = [event.start for event in of_kind(record, "fault") if event.got["fault"] == "fail a read"]
     first_failed_read = min(failed_reads, default=inf)
+    write_offs = [it.start for it in of_kind(record, "fault") if it.got["fault"] == "writing off a commit"]
     for event in record:
         if event.end > first_failed_read and UNREADABLE_PARCEL.search(event.got.get("reason", "")):
             continue
@@ -29,6 +37,8 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
         if event.kind == "sync" and (event.end > first_restore or event.sent.get("may_wait")):
             # A restore can lose commits that later work was built on, and `sync` must then say that it waits.
             allowed = [*allowed, "waiting"]
+        if _keeps_written_off_values(event) and event.end > min(write_offs, default=inf):
+            allowed = [*allowed, "refused"]
         if event.kind in ("get", "scan"):
             # Reads go on when a disk is full.
             allowed = [error for error in allowed if error != "disk"]
