@@ -44,6 +44,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 ## Review
 
+- [A decision names its writes](a-decision-names-its-writes.md)
 - [Decisions are signed facts](decisions-are-signed-facts.md)
 - [Holding a crew's slip before mainline](review-before-mainline.md)
 - [Rejecting a span of saves](rejecting-a-span-of-saves.md)
@@ -55,6 +56,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 ## Devices and small commits
 
+- [Keeping the ledgers that devices were given](devices-ledgers.md)
 - [A crowd of devices on one depot](a-crowd-of-devices.md)
 - [A device's bytes](a-devices-bytes.md)
 - [A rush of small commits](a-rush-of-commits.md)
@@ -118,6 +120,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 ## Custody, restores and damage
 
+- [One inventory of the disk](one-inventory-of-the-disk.md)
 - [Attachments](attachments.md)
 - [Commits that the depots have lost](lost-commits.md)
 - [Damage to unsent work](damage-to-unsent-work.md)
@@ -148,6 +151,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 ## Files, working copies and land
 
+- [One lot at a time](one-lot-at-a-time.md)
 - [Exporting in parts](exporting-in-parts.md)
 - [Knowing which keys were deleted](knowing-which-keys-were-deleted.md)
 - [Land that moves](land-that-moves.md)
@@ -182,6 +186,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 ## Releases and formats
 
+- [An upgrade uses ordinary syncs](an-upgrade-uses-ordinary-syncs.md)
 - [A protocol that can grow](protocol-that-grows.md)
 - [Format 2, and the upgrade from 0.1](format-2.md)
 - [One generation on a link](one-generation-on-a-link.md)

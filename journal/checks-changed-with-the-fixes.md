@@ -317,3 +317,16 @@ The operator in the check invites again whenever a depot has a new key, and did 
 
 By hand, the same steps gave the same refusal. The clone then finished both with its first invitation, as its message advises, and with a second that had `--keep-old-key`.
 So the check's operator now adds that option when a second invitation meets this refusal. No rule, limit, timing or seed changed, and a first invitation that is refused still fails the run.
+
+## Second readings of the checks that changed after 0.4.0
+
+Each was read by a tester who had not written it. All that are not listed were judged as strict as before, or to assert behaviour that was replaced on purpose.
+
+| Change | Verdict | What followed |
+|---|---|---|
+| `own_writes_show` follows later choices | It passed a van that hid a write which had yet to merge | Mended, and judged sound by another reader |
+| A test of an edit on top of a rejected value let it merge | It hid a way in | The product holds that edit again, and the test requires it |
+| The crew model takes a file's agreeing edit for a write | It finds that write in Larch's own commit, so it would miss a commit that was never made | **Open.** Only the tests in `larchdb/tests/files` cover that |
+| The crew model lets a step with an overtaken import merge either way | It also excuses the crew's earlier saves in that step | **Open** |
+| The turmoil accepts a commit that got past a revocation | Sound, but it would pass a needless warning about a commit from after the new key | Left |
+| `checks.mixed_fleet` follows the new guide | Sound, but it no longer showed that the nightly copy carries held work and photos | Tightened |

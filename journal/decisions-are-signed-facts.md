@@ -42,7 +42,20 @@ Policies moved because a later value could outrank one that its signer had never
 Moving them would also cost something. A revoked depot's unlisted decisions count where they are stricter, which for a purge would let a thief destroy files after the revocation.
 Every member holds the set in memory, and purges have no bound. A write-off changes what mainline merges, so it has to be in the ledger for equal commits to give equal mainlines.
 
+## One route for each decision
+
+Independent tests then found ten ways in which a decision failed to reach a replica, or to outlast a restore. We weighed moving purges into the set again, and kept them out for the reasons above. Instead each route now carries all of them:
+
+| Route | What it lacked |
+|---|---|
+| The record beside a depot | [Policies and holds](bugs/D2101-a-restored-depot-merged-held-work.md) |
+| A clone, and a link that only reads | [Purges](bugs/D2098-a-clone-knew-no-purge.md) |
+| A bundle | [Gaps in a clone's dates](bugs/D2109-a-clone-of-an-image-was-not-told-by-bundle.md) |
+| Any | [Cancelled invitations](bugs/D2342-a-cancelled-invitation-worked-at-another-depot.md), which were not signed at all |
+
+Our wrong guess was that facts could be withheld by themselves. [Work then travelled without its holds](bugs/D2343-a-trial-revocation-reached-the-fleet.md), so a link gives both or neither.
+
 ## What is left
 
-The fresh starts after an acceptance still have their own route.
+The fresh starts after an acceptance still have their own route, and so do purges and gaps in dates. A restored depot can hold accepted work again, since only a row of its own records the acceptance.
 No decision is ever dropped, and a bundle between depots carries them all, as it does admissions.

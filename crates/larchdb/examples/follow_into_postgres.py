@@ -93,7 +93,7 @@ def follow(database: psycopg.Connection) -> None:
 while True:
     try:
         # An exception rolls back half a move.
-        with psycopg.connect(DATABASE) as connection:
+        with psycopg.connect(DATABASE, client_encoding="utf8") as connection:
             follow(connection)
     except (OSError, HTTPException, KeyError, ValueError, psycopg.OperationalError) as failure:
         print(f"trying again after {failure!r}", file=sys.stderr)

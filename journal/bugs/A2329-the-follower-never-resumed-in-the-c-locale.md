@@ -1,0 +1,11 @@
+# A2329. The PostgreSQL follower never resumed in the C locale
+
+**Found by** an independent test.
+
+**How it showed.** With a database in `SQL_ASCII`, the table stayed old for ever after any restart of the example.
+
+**Cause.** psycopg gives text as bytes there, so the stored cursor was sent as `b'…'`.
+
+**Fix.** The example connects with UTF-8.
+
+**Test.** The finder's script, run by hand, failed before and passes now. CI has no PostgreSQL.

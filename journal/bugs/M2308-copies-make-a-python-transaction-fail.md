@@ -1,0 +1,11 @@
+# M2308. Second copies make a Python transaction fail
+
+**Found by** an independent test.
+
+**How it showed.** On a van that was full of second copies, a transaction failed where `put` worked.
+
+**Cause.** By reading: the Python package keeps its own clone of the transaction's first snapshot, which pins the store, so the copies free nothing.
+
+**Fix.** None yet.
+
+**Test.** None in the project.

@@ -1,0 +1,11 @@
+# V2301. Three transfers ignore what both ends have (also N2302 and V2303)
+
+**Found by** an independent test.
+
+**How it showed.** A device downloaded 1 MB of conflicts that cost a van 2 KB. A device uploaded 1.8 MB for a deletion and its undo. And 200 small edits of long records in conflict cost every van 1.6 MB.
+
+**Cause.** By reading: slices and devices' commits have their own encoders, without the vans' patches for sides and restored values. A long side is never patched against its key's value.
+
+**Fix.** None yet.
+
+**Test.** Three scripts in `checks/open_bugs`, which are expected to fail: `a-device-downloads-each-conflicts-sides-whole.py`, `a-device-uploads-all-that-its-undo-restores.py` and `a-conflict-sends-a-long-record-whole-to-every-van.py`.
