@@ -330,3 +330,7 @@ Each was read by a tester who had not written it. All that are not listed were j
 | The crew model lets a step with an overtaken import merge either way | It also excuses the crew's earlier saves in that step | **Open** |
 | The turmoil accepts a commit that got past a revocation | Sound, but it would pass a needless warning about a commit from after the new key | Left |
 | `checks.mixed_fleet` follows the new guide | Sound, but it no longer showed that the nightly copy carries held work and photos | Tightened |
+| A wait may be refused for a write-off's tag | It also passed a refusal that named damage or missing work beside the tag | Mended as the reader advised. A needless tag would still pass |
+| The sample of stories of taking back | It left out the judge's limit on refusals | Mended as the reader advised |
+| The copies of scripts that name their saves | A failed sync went unnoticed, so two could pass untested | Mended as the reader advised |
+| A wait may be refused for a local branch that the crew saved on | Not read yet. Over HTTP the refusal now has its own status, and before it looked like waiting | The rule goes by the saves in the record |

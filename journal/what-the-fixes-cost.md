@@ -12,3 +12,15 @@
 | The largest depot's peak memory, in MB | 875 (865 to 915) | 912 (781 to 918) |
 
 The last edit was later in two of three runs, which has not been traced. That night has no faults, devices or held work. Large nights, saves and searches have not been measured.
+
+## The fixes after 0.4.0
+
+`larch-fleet --vans 20 --keys 2000000 --edits 2000` ran three times on each build, in turn, on an otherwise idle machine of 32 cores. Every run reached the same root.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| The night at the 99th percentile | 4.18 to 4.77 s | 4.29 to 4.42 s |
+| A median van's download | 650 KB | 649 to 650 KB |
+| The depot's processor | 6.4 to 8.5 s | 6.2 to 7.5 s |
+
+So a small night of plain edits costs the same. That night has no review, splits, attachments or devices, and single saves and imports were not timed.

@@ -15,12 +15,21 @@ ANSWERS = {"wait": ["waiting"], "watch": ["expired"]}
 SIGNS_OF_DAMAGE = re.compile("damaged|corrupt|checksum|panic", re.IGNORECASE)
 UNREADABLE_PARCEL = re.compile("parcel [0-9a-f]+ is damaged on this disk")
 """A parcel is only a copy, so one that cannot be read is dropped and made or fetched again."""
+LACKS_ONLY_LOCAL_WORK = re.compile(r"lacks ((?:\d+ edits? on [\w-]+(?:, )?)+)\. A local")
 
 
-def _keeps_written_off_values(event: Event) -> bool:
-    """A van may not be wiped while its tag has the last copy of what a write-off took."""
-    is_for_a_wipe = event.kind == "wait" and event.sent["until"] == "delivered"
-    return is_for_a_wipe and " edits on before-write-off-" in event.got.get("message", "")
+def _keeps_local_work(record: Record, event: Event) -> bool:
+    """A van may not be wiped while a branch that its crew saved on, or a write-off's tag, has a last copy."""
+    lacked = LACKS_ONLY_LOCAL_WORK.search(event.got.get("message", ""))
+    if not lacked or event.kind != "wait" or event.sent["until"] != "delivered":
+        return False
+    earlier = [it for it in record if it.start < event.end]
+    branches = {it.sent.get("branch") for it in of_kind(earlier, "write") if it.replica == event.replica}
+    wrote_off = any(it.got["fault"] == "writing off a commit" for it in of_kind(earlier, "fault"))
+    return all(
+        name in branches or (wrote_off and name.startswith("before-write-off-"))
+        for name in re.findall(r" on ([\w-]+)", lacked[1])
+    )
 
 
 def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
@@ -29,7 +38,6 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
     first_restore = min((event.start for event in of_kind(record, "restore")), default=inf)
     failed_reads = [event.start for event in of_kind(record, "fault") if event.got["fault"] == "fail a read"]
     first_failed_read = min(failed_reads, default=inf)
-    write_offs = [it.start for it in of_kind(record, "fault") if it.got["fault"] == "writing off a commit"]
     for event in record:
         if event.end > first_failed_read and UNREADABLE_PARCEL.search(event.got.get("reason", "")):
             continue
@@ -37,7 +45,7 @@ def nothing_fails_without_a_cause(record: Record) -> Iterator[str]:
         if event.kind == "sync" and (event.end > first_restore or event.sent.get("may_wait")):
             # A restore can lose commits that later work was built on, and `sync` must then say that it waits.
             allowed = [*allowed, "waiting"]
-        if _keeps_written_off_values(event) and event.end > min(write_offs, default=inf):
+        if event.outcome == "refused" and _keeps_local_work(record, event):
             allowed = [*allowed, "refused"]
         if event.kind in ("get", "scan"):
             # Reads go on when a disk is full.

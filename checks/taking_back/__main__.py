@@ -11,7 +11,7 @@ from dataclasses import replace
 from checks.taking_back.player import PREAMBLE, play
 from checks.taking_back.stories import Story, invent
 
-MOST_REFUSED = 0.2  # Of the decisions that spell out what is to go.
+MOST_REFUSED = 0.2
 
 
 def simpler(story: Story, at: int) -> Iterator[Story]:
@@ -32,6 +32,12 @@ def shrink(story: Story, kind: str) -> list[str]:
                 while True:
                     story = next(it for it in simpler(story, at) if it != story and play(it)[0] == kind)
     return play(story)[1]
+
+
+def share_refused(total: Counter[str]) -> float:
+    """Of the decisions that spell out what is to go. A plain `reject` refuses to guess."""
+    explicit = [it for it in total if not it.startswith(("vague", "refused", "plain", "accept"))]
+    return sum(total["refused " + it] for it in explicit) / max(1, sum(total[it] for it in explicit))
 
 
 def main() -> int:
@@ -59,10 +65,7 @@ def main() -> int:
     verbs = sorted(it for it in total if it != "vague" and not it.startswith("refused"))
     print("Refused:", ", ".join(f"{total['refused ' + it]} of {total[it]} {it}" for it in verbs))
     print(f"For {total['vague']} commits, the dry run of a plain `reject` left it unclear which keys go.")
-    explicit = [
-        it for it in verbs if not it.startswith(("plain", "accept"))
-    ]  # A plain `reject` refuses to guess.
-    share = sum(total["refused " + it] for it in explicit) / max(1, sum(total[it] for it in explicit))
+    share = share_refused(total)
     print(f"{passed} of {len(seeds)} stories passed; {share:.1%} of explicit decisions refused")
     return int(bool(kinds) or (share > MOST_REFUSED and len(seeds) >= 100))
 

@@ -2,22 +2,26 @@
 
 import os
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 import pytest
 
 from checks.harness.scripts import RIGHT, run_script
+from checks.taking_back.__main__ import MOST_REFUSED, share_refused
 from checks.taking_back.player import play
 from checks.taking_back.stories import invent
 
 SCRIPTS = sorted((Path(__file__).parent / "named_saves").glob("*-*.sh"))
 
 
-@pytest.mark.parametrize("first", range(0, 120, 30))
-def test_a_sample_of_stories_passes(first: int) -> None:
-    for seed in range(first, first + 30):
-        breach, typed, _ = play(invent(seed))
+def test_a_sample_of_stories_passes() -> None:
+    total = Counter[str]()
+    for seed in range(120):
+        breach, typed, counts = play(invent(seed))
         assert not breach, "\n".join([f"seed {seed} breaks rule {breach}", *typed])
+        total += counts
+    assert share_refused(total) <= MOST_REFUSED
 
 
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda it: it.stem)
