@@ -333,4 +333,4 @@ Each was read by a tester who had not written it. All that are not listed were j
 | A wait may be refused for a write-off's tag | It also passed a refusal that named damage or missing work beside the tag | Mended as the reader advised. A needless tag would still pass |
 | The sample of stories of taking back | It left out the judge's limit on refusals | Mended as the reader advised |
 | The copies of scripts that name their saves | A failed sync went unnoticed, so two could pass untested | Mended as the reader advised |
-| A wait may be refused for a local branch that the crew saved on | Not read yet. Over HTTP the refusal now has its own status, and before it looked like waiting | The rule goes by the saves in the record |
+| A wait over HTTP may be refused for a local branch that the crew saved on | The refusal is right while the branch has unmerged edits. But the excuse never ends, so a needless "keep this disk" would pass after the crew has merged and deleted the branch. It cannot hide lost data | **Open.** Record the deletion, and end the excuse there unless a restore follows |
