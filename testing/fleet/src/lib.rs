@@ -20,6 +20,7 @@ mod night;
 mod notes;
 mod plan;
 mod prepare;
+mod processors;
 mod program;
 mod report;
 mod rows;

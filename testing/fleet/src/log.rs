@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::{server::Usage, topology::Member};
+use crate::{processors::Ticks, server::Usage, topology::Member};
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
@@ -39,6 +39,8 @@ pub enum Event {
     Traffic { up: u64, down: u64 },
     /// So far, by the process with that id.
     Used(i32, Usage),
+    /// So far, by all of this host's processes.
+    Processors(Ticks),
     /// `larch put` acknowledged this key.
     Saved(String),
     /// `larch gc` finished.

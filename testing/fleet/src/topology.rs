@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use larch_workload::Random;
 
 use crate::{
-    link::Shape,
+    link::{Shape, payload_per_second},
     scenario::{Fault, Milliseconds, Scenario},
 };
 
@@ -128,6 +128,12 @@ impl Scenario {
     /// How many Mbit/s a van could receive at once.
     pub fn rate_of(&self, van: Member) -> f64 {
         self.radios(van).iter().map(|peers| self.shape(van, peers[0]).rate).sum()
+    }
+
+    /// The same in the bytes that its links count, which include the headers only on kernel links.
+    pub fn bytes_a_second(&self, van: Member) -> f64 {
+        let rate = self.rate_of(van);
+        if self.kernel_links { rate * 1e6 / 8.0 } else { payload_per_second(rate) }
     }
 
     /// Whom `member` can reach, in groups that share one rate.

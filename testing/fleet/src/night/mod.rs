@@ -27,6 +27,7 @@ use crate::{
     host::Host,
     log::{Event, Log, unix_now},
     prepare::Invitations,
+    processors::Ticks,
     scenario::Scenario,
     topology::Member,
 };
@@ -158,6 +159,7 @@ impl Night {
         loop {
             sleep_seconds(0.5).await;
             self.replicas.keys().try_for_each(|&member| self.log_traffic(member))?;
+            self.log.write(None, Event::Processors(Ticks::now()?))?;
             let night = self.clone();
             tokio::task::spawn_blocking(move || night.log.sync()).await??;
         }

@@ -3,8 +3,10 @@
 mod audit;
 mod devices;
 mod lost_time;
+mod phases;
 mod summary;
 mod table;
+mod timeline;
 mod waste;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -18,6 +20,7 @@ use crate::{
     host::{Host, for_each},
     log::{self, Event},
     model::{DirectRates, Model},
+    processors::Ticks,
     server::Usage,
     topology::Member,
 };
@@ -33,6 +36,8 @@ pub struct Report {
     /// From the founder's host.
     direct_rates: Option<DirectRates>,
     lag_seconds: f64,
+    /// By seconds since the links opened.
+    processors: Vec<(f64, Ticks)>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -64,6 +69,7 @@ struct Account {
     strikes: usize,
     problems: Vec<String>,
     device: devices::DeviceAccount,
+    timeline: timeline::Timeline,
 }
 
 impl Host {
@@ -78,6 +84,7 @@ impl Host {
             audits: Vec::new(),
             direct_rates: None,
             lag_seconds: 0.0,
+            processors: Vec::new(),
         };
         for earlier in 0..night {
             for entry in log::read(&self.log_path(earlier))? {
@@ -125,18 +132,30 @@ impl Report {
         self.replicas.get_mut(&member?)
     }
 
+    fn processors_until(&self, seconds: f64) -> [f64; 3] {
+        let ticks = |sample: Option<&(f64, Ticks)>| sample.map(|it| it.1).unwrap_or_default();
+        ticks(self.processors.iter().rfind(|it| it.0 <= seconds)).shares_since(ticks(self.processors.first()))
+    }
+
     fn add_log(&mut self, entries: Vec<log::Entry>) {
         let opened = |entry: &log::Entry| if let Event::Opened(at) = entry.event { Some(at) } else { None };
         let opened = entries.iter().find_map(opened);
         for entry in entries {
-            if let Event::Lagged(seconds) = entry.event {
-                self.lag_seconds += seconds;
+            let at = entry.at - opened.unwrap_or(entry.at);
+            match entry.event {
+                Event::Lagged(seconds) => self.lag_seconds += seconds,
+                Event::Processors(ticks) if at >= 0.0 => self.processors.push((at, ticks)),
+                _ => {}
             }
+            let is_van = entry.member.is_some_and(Member::is_van);
             let is_device = entry.member.is_some_and(Member::is_device);
             let Some(account) = self.account(entry.member) else { continue };
             match entry.event {
-                Event::Said(event) if event["event"] == "mainline" => {
-                    account.mainline_id = event["id"].as_str().unwrap_or_default().to_owned();
+                Event::Said(event) => {
+                    account.timeline.hear(at, &event);
+                    if event["event"] == "mainline" {
+                        account.mainline_id = event["id"].as_str().unwrap_or_default().to_owned();
+                    }
                 }
                 Event::Whole { since, mainline } if account.seconds.is_none() || is_device => {
                     account.timed_mainline_id = mainline;
@@ -146,6 +165,9 @@ impl Report {
                 Event::Traffic { up, down } => {
                     account.traffic.up += up;
                     account.traffic.down += down;
+                    if is_van {
+                        account.timeline.receive(at, down);
+                    }
                 }
                 Event::Used(process, usage) => drop(account.usage.insert(process, usage)),
                 Event::Saved(key) => account.saves.push(key),
@@ -156,7 +178,7 @@ impl Report {
                 Event::Worked
                 | Event::NotJoined(_)
                 | Event::Opened(_)
-                | Event::Said(_)
+                | Event::Processors(_)
                 | Event::Whole { .. }
                 | Event::Lagged(_) => {}
             }

@@ -6,9 +6,8 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::{Account, Report, audit::Audit, devices::DeviceFigures, waste};
+use super::{Account, Report, audit::Audit, devices::DeviceFigures, phases::Phases, waste};
 use crate::{
-    link::payload_per_second,
     notes,
     plan::Plan,
     scenario::{Fault, Scenario},
@@ -38,6 +37,7 @@ pub struct Summary {
     pub(super) van: Cost,
     pub(super) depot: Cost,
     pub(super) devices: Option<DeviceFigures>,
+    pub(super) phases: Phases,
     pub(super) root: String,
     pub(super) keys: u64,
     pub(super) conflicts: usize,
@@ -105,10 +105,7 @@ impl Summary {
         let last_edit_in_mainline = depots.values().filter_map(|depot| depot.seconds).min_by(f64::total_cmp);
         let over_need = |(&van, account): (&Member, &&Account)| {
             let bytes = account.traffic_until_whole.up.max(account.traffic_until_whole.down);
-            let rate = scenario.rate_of(van);
-            // Kernel links count the headers themselves.
-            let need = bytes as f64
-                / if scenario.kernel_links { rate * 1e6 / 8.0 } else { payload_per_second(rate) };
+            let need = bytes as f64 / scenario.bytes_a_second(van);
             account.seconds.filter(|_| bytes > 0).map(|seconds| seconds / need)
         };
         let total = |count: fn(&Account) -> usize| accounts.values().map(|account| count(account)).sum();
@@ -146,6 +143,7 @@ impl Summary {
             van: cost(&vans),
             depot: cost(&depots),
             devices: DeviceFigures::of(scenario, &devices, last_edit_in_mainline),
+            phases: Phases::of(scenario, reports, [&vans, &depots, &devices]),
             root: accounts[&Member::FOUNDER].mainline_root.clone(),
             keys: audit.keys,
             conflicts: audit.conflicts,
@@ -226,11 +224,13 @@ pub(super) fn cost(accounts: &Accounts) -> Cost {
     }
 }
 
-/// Percentiles by nearest rank, so with under 100 values the 99th is the worst.
 pub(super) fn spread(values: impl Iterator<Item = f64>) -> Spread {
     let sorted: Vec<_> = values.sorted_by(f64::total_cmp).collect();
-    let at = |percent: usize| {
-        sorted.get((sorted.len() * percent).div_ceil(100).wrapping_sub(1)).copied().unwrap_or(f64::NAN)
-    };
-    Spread { median: at(50), p99: at(99), worst: at(100) }
+    let [median, p99, worst] = [50, 99, 100].map(|percent| percentile(&sorted, percent));
+    Spread { median, p99, worst }
+}
+
+/// By nearest rank, so with under 100 values the 99th is the worst.
+pub(super) fn percentile(sorted: &[f64], percent: usize) -> f64 {
+    sorted.get((sorted.len() * percent).div_ceil(100).wrapping_sub(1)).copied().unwrap_or(f64::NAN)
 }

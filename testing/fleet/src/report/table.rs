@@ -54,7 +54,7 @@ const DEVICE_ROWS: [(&str, DeviceCell); 11] = [
     ("    beyond what its bytes need", |d| median_and_p99(&d.first_work_beyond_need)),
 ];
 
-/// The table, and under it whatever went wrong.
+/// The table, and under it where each night's time went, and whatever went wrong.
 pub fn table(nights: &[Summary]) -> String {
     let row = |label: &str, cell: &dyn Fn(&Summary) -> String| {
         let cells: String = nights.iter().map(|night| format!(" {:>17}", cell(night))).collect();
@@ -66,7 +66,9 @@ pub fn table(nights: &[Summary]) -> String {
     let of_devices = DEVICE_ROWS.into_iter().filter(|_| nights.iter().any(|night| night.devices.is_some()));
     let of_devices =
         of_devices.map(|(label, cell)| row(label, &|night| night.devices.as_ref().map_or("-".into(), cell)));
-    ROWS.into_iter().map(|(label, cell)| row(label, &cell)).chain(of_devices).chain(problems).collect()
+    let phases = nights.iter().map(|night| format!("\nnight {}\n{}", night.night, night.phases));
+    let rows = ROWS.into_iter().map(|(label, cell)| row(label, &cell));
+    rows.chain(of_devices).chain(phases).chain(problems).collect()
 }
 
 fn median_and_p99(spread: &Spread) -> String {
