@@ -65,7 +65,8 @@ fn failed(error: rustls::Error) -> Error {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/design/trust.md states that limit")]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    // The library would choose P-384, which ring computes many times more slowly.
+    Arc::new(CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() })
 }
 
 fn client_config(key: &SecretKey) -> Tls<ClientConfig> {
@@ -177,5 +178,22 @@ impl ClientCertVerifier for AnyKey {
         _: UnixTime,
     ) -> Tls<ClientCertVerified> {
         parse_key(key).map(|_| ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_key_exchange_is_x25519() {
+        let key = SecretKey::from_seed([1; 32]);
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let connector = TlsConnector::from(Arc::new(client_config(&key).unwrap()));
+        let acceptor = TlsAcceptor::from(Arc::new(server_config(&key).unwrap()));
+        let name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
+        let (dialled, _) = tokio::try_join!(connector.connect(name, near), acceptor.accept(far)).unwrap();
+        let group = dialled.get_ref().1.negotiated_key_exchange_group().unwrap();
+        assert_eq!(group.name(), rustls::NamedGroup::X25519);
     }
 }
