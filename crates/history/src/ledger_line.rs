@@ -12,7 +12,8 @@ use larch_store::Session;
 use larch_tree::Hash;
 use parking_lot::Mutex;
 
-use super::Ledger;
+use super::{HeldCommit, Ledger};
+use crate::Result;
 
 /// Four hours of ticks.
 const LONGEST: usize = 1 << 16;
@@ -31,8 +32,12 @@ impl LedgerLine {
         session.memo()
     }
 
-    /// Notes that a merge made `new` of `old`. The line ends there, since any merge after `old` was not kept.
+    /// Notes that a merge made `new` of `old`. The line ends there, since any merge after `old` was not kept,
+    /// unless it leads to `new` already.
     pub fn extend(&self, old: Ledger, new: Ledger) {
+        if self.leads(old, new) {
+            return;
+        }
         let Line { in_order, places } = &mut *self.0.lock();
         while let Some(last) = in_order.pop_back_if(|last| *last != old.hash()) {
             places.remove(&last);
@@ -61,5 +66,12 @@ impl LedgerLine {
         let first = ledgers.iter().filter_map(|it| places.get(&it.hash())).min();
         ledgers.retain(|it| places.get(&it.hash()).is_none_or(|place| Some(place) == first));
         ledgers
+    }
+}
+
+impl Ledger {
+    /// [`with`](Ledger::with), for a ledger that a merge of more commits is about to pass through.
+    pub fn with_on_line(self, session: &Session, commits: &[HeldCommit]) -> Result<Ledger> {
+        self.with(session, commits).inspect(|new| LedgerLine::of(session).extend(self, *new))
     }
 }

@@ -129,7 +129,7 @@ fn depots_do_not_wait_for_each_other_after_a_split() {
 
 /// Each side merges more than a step while they are apart. In most variations a fault then strikes as they rejoin.
 #[test]
-fn depots_rejoin_in_steps_of_their_own() {
+fn depots_rejoin_after_each_side_has_merged_much() {
     const FAULTS: [Option<Fault>; 4] = [None, Some(Fault::Kill), Some(Fault::Power), Some(Fault::Cut)];
     rehearse(
         || fleet(3, 0, 0),

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::sick_disks::SickDisk;
+use crate::trace;
 
 thread_local!(static PACE: RefCell<(Random, u64)> = RefCell::new((Random::new(0), 0)));
 
@@ -25,6 +26,8 @@ pub enum Slowness {
     OfDisk(Duration),
     /// Each job takes this long, on one of four cores.
     OfProcessor(Duration),
+    /// Each merge, and each encoding of a step, keeps all other jobs waiting for this long.
+    OfMerging { merge: Duration, encoding: Duration },
 }
 
 pub struct SlowMachine {
@@ -46,11 +49,17 @@ impl SlowMachine {
     /// For a job that is about to run: what it must wait for afterwards.
     fn hold(self: Arc<Self>) -> larch_net::AfterJob {
         let before = (self.disk.operations(), self.disk.reads());
+        let heavy_jobs = || ["commits are merged", "a step is encoded"].map(|it| trace::count(it) as u32);
+        let heavy_before = heavy_jobs();
         Box::new(move || {
             let (writes, reads) = (self.disk.operations() - before.0, self.disk.reads() - before.1);
             let (in_turn, alone) = match self.slowness {
                 Slowness::OfDisk(each) => (each * writes as u32, each * reads as u32),
                 Slowness::OfProcessor(each) => (each / 4, each * 3 / 4),
+                Slowness::OfMerging { merge, encoding } => {
+                    let [merges, encodings] = [0, 1].map(|at| heavy_jobs()[at] - heavy_before[at]);
+                    (merge * merges + encoding * encodings + Duration::from_micros(1), Duration::ZERO)
+                }
             };
             let (mut busy_until, now) = (self.busy_until.lock(), Instant::now());
             *busy_until = now.max(*busy_until) + in_turn;

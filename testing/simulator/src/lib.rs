@@ -98,6 +98,11 @@ pub fn run_peak(seed: u64, verbosity: Verbosity) -> Outcome {
     on_a_new_thread(|| simulate(verbosity, || nights::peak::play(seed)))
 }
 
+/// Runs one seed's busy night, in which merging takes time and depots must keep to one chain of steps.
+pub fn run_busy(seed: u64, verbosity: Verbosity) -> Outcome {
+    on_a_new_thread(|| simulate(verbosity, || nights::busy::play(seed)))
+}
+
 fn on_a_new_thread(run: impl FnOnce() -> Outcome + Send) -> Outcome {
     // Larch shares a large save among its pool's threads, whose timing no seed decides.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("one more thread can start");

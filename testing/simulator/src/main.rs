@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use larch_simulator::{
-    Cost, Outcome, Verbosity, run, run_arrears, run_attachments, run_custody, run_devices, run_nights,
-    run_outage, run_peak, run_review,
+    Cost, Outcome, Verbosity, run, run_arrears, run_attachments, run_busy, run_custody, run_devices,
+    run_nights, run_outage, run_peak, run_review,
 };
 
 #[global_allocator]
@@ -57,6 +57,9 @@ struct Arguments {
     /// Runs nights with a slow, cut-off or lost depot, which may cost only so much time.
     #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices", "review"])]
     peak: bool,
+    /// Runs busy nights, in which merging takes time and depots must keep to one chain of steps.
+    #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices", "review", "arrears", "peak", "attachments"])]
+    busy: bool,
     /// Runs fleets whose crews attach files.
     #[arg(long, conflicts_with_all = ["nights", "custody", "outages", "devices", "review", "arrears", "peak"])]
     attachments: bool,
@@ -76,6 +79,7 @@ impl Arguments {
             _ if self.outages => run_outage,
             _ if self.devices => run_devices,
             _ if self.peak => run_peak,
+            _ if self.busy => run_busy,
             _ if self.review => run_review,
             _ if self.arrears => run_arrears,
             _ if self.attachments => run_attachments,
@@ -161,7 +165,8 @@ fn run_all(arguments: &Arguments, totals: &mut Totals) {
     }
     drop(report);
     let mut running = std::collections::BTreeSet::new();
-    let patience = if arguments.nights || arguments.peak { NIGHTS_HUNG_AFTER } else { HUNG_AFTER };
+    let patience =
+        if arguments.nights || arguments.peak || arguments.busy { NIGHTS_HUNG_AFTER } else { HUNG_AFTER };
     while let Ok((seed, outcome)) = reports.recv_timeout(patience) {
         running.insert(seed);
         if let Some(outcome) = outcome {

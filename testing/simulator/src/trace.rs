@@ -49,6 +49,8 @@ struct Trace {
     started: Option<Instant>,
     /// The machine whose code is running.
     speaker: String,
+    /// For some kinds: who noted each, when, and its detail.
+    remembered: BTreeMap<&'static str, Vec<(String, Instant, String)>>,
 }
 
 thread_local!(static TRACE: RefCell<Option<Trace>> = const { RefCell::new(None) });
@@ -87,10 +89,25 @@ pub fn note(kind: &str, detail: impl Display) {
         (at, &trace.speaker, kind, &detail).hash(&mut trace.hasher);
         trace.outcome.simulated = at;
         *trace.outcome.counts.entry(kind.into()).or_default() += 1;
+        if let Some(all) = trace.remembered.get_mut(kind) {
+            all.push((trace.speaker.clone(), Instant::now(), detail.clone()));
+        }
         if trace.verbosity == Verbosity::Trace && trace.outcome.violation.is_none() {
             println!("{:8.3} {:8} {kind} {detail}", at.as_secs_f64(), trace.speaker);
         }
     });
+}
+
+/// From now on, these kinds can be [recalled](recall).
+pub fn remember(kinds: &[&'static str]) {
+    with(|trace| trace.remembered.extend(kinds.iter().map(|kind| (*kind, Vec::new()))));
+}
+
+pub fn recall(speaker: &str, kind: &str) -> Vec<(Instant, String)> {
+    let own = |trace: &mut Trace| {
+        trace.remembered[kind].iter().filter(|it| it.0 == speaker).map(|it| (it.1, it.2.clone())).collect()
+    };
+    with(own).unwrap_or_default()
 }
 
 pub fn weigh(cost: Cost) {

@@ -33,6 +33,8 @@ pub enum Check {
     NightsEnd,
     /// A slow, cut-off or lost depot makes a night only so much longer.
     FailuresCostLittle,
+    /// Busy depots that are linked pass through one chain of mainlines, keep up with it, and end their steps alike.
+    OneChain,
     /// Once the faults end, everyone reaches one mainline that holds all surviving work.
     Converges,
     /// After that nothing is written, sent or retried, and no task ever spins.

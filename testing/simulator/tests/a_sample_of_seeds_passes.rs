@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use larch_simulator::{
-    Outcome, Verbosity, run, run_arrears, run_attachments, run_custody, run_devices, run_outage, run_peak,
-    run_review,
+    Outcome, Verbosity, run, run_arrears, run_attachments, run_busy, run_custody, run_devices, run_outage,
+    run_peak, run_review,
 };
 
 use crate::parts::in_parts;
@@ -79,6 +79,11 @@ const MUST_HAPPEN_AT_THE_PEAK: [&str; 6] = [
     "path: a device moves to a better depot",
 ];
 
+const MUST_HAPPEN_WHEN_BUSY: [&str; 2] = [
+    "path: commits that other depots merged apart are taken",
+    "path: several ticks are replayed in one merge",
+];
+
 fn playing(run: fn(u64, Verbosity) -> Outcome, option: &str) -> impl Fn(u64) -> Vec<String> {
     move |seed| {
         let outcome = run(seed, Verbosity::Silent);
@@ -120,6 +125,7 @@ in_parts!(
     a_night_ends_while_a_sound_route_is_left,
     0..48, playing(run_outage, "--outages"), all_of(&MUST_HAPPEN_IN_OUTAGES), a b c d e f
 );
+in_parts!(busy_depots_keep_to_one_chain, 0..6, playing(run_busy, "--busy"), all_of(&MUST_HAPPEN_WHEN_BUSY), a b c d e f);
 in_parts!(a_failure_at_the_peak_costs_little, 0..8, playing(run_peak, "--peak"), all_of(&MUST_HAPPEN_AT_THE_PEAK), a b c d);
 in_parts!(
     devices_equal_their_ranges_and_lose_no_write,

@@ -57,8 +57,8 @@ impl Succession {
         TICKS.has(session, &id)
     }
 
-    /// The next step after `from`. It takes in as many ticks as it can, but passes over none of `stops`.
-    pub fn span(session: &Session, from: MainlineId, stops: &[MainlineId]) -> Result<Option<Span>> {
+    /// The next step after `from`. It takes in as many ticks as it can, until mainline has `commits`.
+    pub fn span(session: &Session, from: MainlineId, commits: u64) -> Result<Option<Span>> {
         let after = |id| -> Result<_> {
             Succession::next(session, id)?.map_or(Ok(None), |next| tables::RETAINED.get(session, &next))
         };
@@ -66,7 +66,7 @@ impl Succession {
         let mut span = Span { from, passed: Vec::new(), end };
         while let id = span.end.mainline.id()
             && Succession::is_tick(session, id)?
-            && !stops.contains(&id)
+            && span.end.mainline.ledger.len() < commits
             && !BEFORE_LOSS.has(session, &id)?
             && let Some(next) = after(id)?
             && Succession::is_tick(session, next.mainline.id())?

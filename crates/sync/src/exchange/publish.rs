@@ -23,7 +23,7 @@ impl Exchange {
     /// Publishes until the head vouches for mainline. Another process may be doing the same.
     pub fn publish_all(&self) -> Result<()> {
         while !self.is_published(&self.replica.session()?)? {
-            match self.publish_next(&[]) {
+            match self.publish_next(u64::MAX) {
                 Err(crate::Error::Store(larch_store::Error::Changed { .. })) => {}
                 published => published?,
             }
@@ -37,8 +37,8 @@ impl Exchange {
         Ok(vouched == current(session)?.mainline.id() && head.is_none_or(|head| head.still_counts(&roster)))
     }
 
-    /// Publishes one step, which passes over none of `stops`.
-    pub fn publish_next(&self, stops: &[MainlineId]) -> Result<()> {
+    /// Publishes one step, which takes no further tick once mainline has `end` commits.
+    pub fn publish_next(&self, end: u64) -> Result<()> {
         // A one-shot sync publishes too, and may run beside `serve`.
         let _turn = self.replica.lock(Lock::Publish)?;
         let (session, mut batch) = (self.replica.session()?, Batch::default());
@@ -49,7 +49,7 @@ impl Exchange {
             return Ok(());
         }
         self.replica.roster(&session)?.standing(&self.replica.identity(&session)?.certificate)?;
-        let span = Succession::span(&session, from, stops)?;
+        let span = Succession::span(&session, from, end)?;
         let span = span.filter(|span| newest.number - span.end.number < MOST_UNPUBLISHED);
         span.iter().for_each(|span| span.close(&mut batch));
         let to = span.map_or(newest, |span| span.end).mainline;
@@ -68,6 +68,7 @@ impl Exchange {
         let cheapest = self.cheapest_after_losses(&session, &mut batch, step, base, to);
         let step =
             cheapest.inspect_err(|error| tracing::warn!(%error, "no cheaper step is made")).unwrap_or(step);
+        tracing::debug!(edits, "a step is encoded");
         HEAD.expect_unchanged(&mut batch, &session, &())?;
         step.make_head(&mut batch);
         Ok(session.commit(batch)?)

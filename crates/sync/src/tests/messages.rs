@@ -105,6 +105,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
             stride: Stride::Step,
             ledgers: [commit.ledger, mainline.ledger.hash()],
         }],
+        bearing: None,
         coming: Some(vec![head]),
         vouchers: Vec::new(),
         is_resting: None,

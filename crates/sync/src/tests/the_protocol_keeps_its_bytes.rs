@@ -19,7 +19,7 @@ use crate::exchange::calls::CallBatch;
 use crate::exchange::slices::{Answer, Ask, Leaving, Offer};
 use crate::sync::attachments::message as attachments;
 use crate::sync::device::message as device;
-use crate::sync::link::message::{Hello, Intent, News, Notice, PROTOCOL, Profile, Request, Settled};
+use crate::sync::link::message::{Bearing, Hello, Intent, News, Notice, PROTOCOL, Profile, Request, Settled};
 use crate::sync::waiting::fitness::Delays;
 
 const PINNED: &str = include_str!("../../../larchdb/tests/fixtures/protocol/messages.txt");
@@ -132,7 +132,7 @@ fn news() -> News {
         facts, head, has_parcel, offers, taken, distance, sought, is_behind, lacks_history, coming, your_head, addresses,
         mirrored_word, keepsake, is_busy, cannot_store, vouchers, is_resting, has_slice_news, holds, fresh_starts,
         sought_hops, head_age, heir_lapses, large_offers, fitness;
-        intents: vec![intent]
+        intents: vec![intent], bearing: Some(filled!(Bearing { lead, ends, wanted_end }))
     })
 }
 

@@ -1,6 +1,7 @@
 //! Runs that ask what a night costs. A fleet with real amounts of data goes through random bad nights,
 //! and after each one every van's bytes are compared with one direct delta of what it had to send and learn.
 
+pub mod busy;
 mod direct;
 mod fleet;
 pub mod peak;

@@ -109,6 +109,11 @@ impl Layout {
         }
     }
 
+    pub fn of_a_busy_night(random: &mut Random) -> Layout {
+        let depots = random.pick(&[3, 3, 5]);
+        Layout { depots, vans: 3, devices: 3, ..Layout::at_the_peak(random) }
+    }
+
     pub fn members(&self) -> Range<usize> {
         self.depots..self.vans().end + self.devices
     }

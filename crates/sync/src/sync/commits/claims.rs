@@ -19,7 +19,7 @@ use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 pub struct Source {
     caller: Caller,
     is_depot: bool,
-    /// If a second source is slow too, the whole fleet is busy, and a third would only add to that.
+    /// If a second source is merely slow too, the whole fleet is busy, and a third would only add to that.
     is_second: bool,
     /// Every other depot offers the commit too, so there are too many waiting to wake them at each change.
     ended: Arc<Notify>,
@@ -29,16 +29,19 @@ impl Node {
     /// Claims those of `commits` that no other peer is supplying, and takes them out. If there are none it waits until
     /// some source ends or stalls. A van is not waited for for ever: its commits are then fetched twice.
     pub(in crate::sync) async fn claim(&self, peer: &Peer, commits: &mut Vec<CommitId>) -> Claim<'_> {
-        let (started, mut stalled) = (Instant::now(), None);
+        let (started, mut stalled) = (Instant::now(), None::<Stall>);
         let mut claim = Claim { node: self, commits: Vec::new(), caller: peer.caller.clone() };
         loop {
             let source = {
                 let (mut claims, ended) = (self.claims.lock(), Arc::<Notify>::default());
                 claim.commits.extend(commits.extract_if(.., |id| {
                     let first = claims.get(id);
-                    let (caller, is_second) = (peer.caller.clone(), first.is_some());
+                    let stall =
+                        stalled.as_ref().filter(|stall| first.is_some_and(|it| it.caller == stall.of));
+                    let (caller, is_second) =
+                        (peer.caller.clone(), stall.is_some_and(|it| !it.is_passed_over));
                     match first {
-                        Some(it) if it.is_second || stalled.as_ref() != Some(&it.caller) => {
+                        Some(it) if stall.is_none() || is_second && it.is_second => {
                             return !it.is_depot && started.elapsed() >= Awaited::Van.limit();
                         }
                         Some(_) => tracing::debug!(?id, "a commit's source has stalled, so another is asked"),
@@ -61,26 +64,38 @@ impl Node {
             }
             stalled = tokio::select! { biased;
                 () = ended => None,
-                has_stalled = self.has_stalled(&source) => has_stalled.then(|| source.caller.clone()),
+                stall = self.stall_of(&source.caller, &peer.caller) => stall,
             };
         }
     }
 
-    /// Whether the source owes answers and its link stays idle, or it is a depot that has been passed over.
-    async fn has_stalled(&self, Source { caller, is_second, .. }: &Source) -> bool {
-        let (mut pulse, mut patience) = (Pulse::of(caller), Patience::new(Awaited::Commit, Instant::now()));
-        let is_passed_over = |depot: &Arc<Peer>| depot.caller == *caller && !depot.state().counts();
-        while !patience.has_run_out() {
-            if !is_second && self.linked(Role::Depot).iter().any(is_passed_over) {
-                return true;
+    /// Looks for a while for a reason to ask `other` in place of `source`. A depot that is passed over keeps no claim
+    /// against a sound peer, and takes none from it.
+    async fn stall_of(&self, source: &Caller, other: &Caller) -> Option<Stall> {
+        let (mut pulse, mut patience) = (Pulse::of(source), Patience::new(Awaited::Commit, Instant::now()));
+        let passed_over = || {
+            let depots = self.linked(Role::Depot);
+            [source, other].map(|caller| depots.iter().any(|it| it.caller == *caller && !it.state().counts()))
+        };
+        loop {
+            match passed_over() {
+                [true, false] => return Some(Stall { of: source.clone(), is_passed_over: true }),
+                [false, true] if patience.has_run_out() => return None,
+                _ if patience.has_run_out() => {
+                    let is_idle = source.longest_wait() >= Awaited::Commit.limit();
+                    return is_idle.then(|| Stall { of: source.clone(), is_passed_over: false });
+                }
+                _ if pulse.beat().await => return None,
+                _ => patience.note(Instant::now(), Sign::Idle),
             }
-            if pulse.beat().await {
-                return false;
-            }
-            patience.note(Instant::now(), Sign::Idle);
         }
-        caller.longest_wait() >= Awaited::Commit.limit()
     }
+}
+
+/// A source that owes answers while its link stays idle, or that is a depot which has been passed over.
+struct Stall {
+    of: Caller,
+    is_passed_over: bool,
 }
 
 pub struct Claim<'a> {

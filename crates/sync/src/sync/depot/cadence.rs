@@ -18,17 +18,9 @@ const BUSY_SHARE: u32 = 3;
 const SHORTEST_GATHERING: Duration = Duration::from_secs(1);
 /// Less than a van waits for its commit to merge before it tries another depot.
 const LONGEST_GATHERING: Duration = Duration::from_secs(10);
-/// How much later than its leader a depot would end a step by its own clock.
-const LEADER_GOES_FIRST: Duration = Duration::from_secs(1);
 /// Small steps beyond a night's worth come no closer than this, even if the fleet is quiet between them.
 const SMALL_STEP_EVERY: Duration = Duration::from_secs(3);
 const SMALL_STEP_BURST: u32 = 40;
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Place {
-    Leader,
-    Follower,
-}
 
 /// Whether more commits are on their way into mainline.
 #[derive(Clone, Copy, PartialEq)]
@@ -74,14 +66,17 @@ impl Cadence {
         self.last_merge = Some((begun, Instant::now()));
     }
 
+    /// Call it only while some ticks are waiting.
+    pub fn gathering_since(&mut self) -> Instant {
+        *self.gathering_since.get_or_insert_with(Instant::now)
+    }
+
     /// When the ticks that are waiting should become a step.
-    pub fn step_due(&mut self, place: Place, more: More) -> Instant {
-        let since = *self.gathering_since.get_or_insert_with(Instant::now);
+    pub fn step_due(&mut self, more: More) -> Instant {
+        let since = self.gathering_since();
         let least = if more == More::Coming { SHORTEST_GATHERING } else { Duration::ZERO };
         let gathered = since + ((since - self.busy_since) / BUSY_SHARE).clamp(least, LONGEST_GATHERING);
-        let due =
-            gathered.min(self.quiet_at()).max(self.small_steps.ready_at().min(since + SMALL_STEP_EVERY));
-        if place == Place::Leader { due } else { due + LEADER_GOES_FIRST }
+        gathered.min(self.quiet_at()).max(self.small_steps.ready_at().min(since + SMALL_STEP_EVERY))
     }
 
     /// A step is about to be made.
@@ -107,7 +102,7 @@ mod tests {
                 cadence.merged(Instant::now());
                 is_gathering = true;
             }
-            if is_gathering && cadence.step_due(Place::Leader, More::None) <= Instant::now() {
+            if is_gathering && cadence.step_due(More::None) <= Instant::now() {
                 cadence.begin_step();
                 cadence.count_small_step();
                 is_gathering = false;

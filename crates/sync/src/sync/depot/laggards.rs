@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use larch_core::replica::{Lock, inbox};
+use larch_core::replica::inbox;
 use larch_history::HeldCommit;
 use tokio::time::{Instant, sleep};
 
@@ -25,7 +25,7 @@ impl Depot {
         let mut last = (self.view().commits, None);
         let is_work_about = || {
             let view = self.view();
-            if view.commits != last.0 || view.unheld().next().is_some() {
+            if view.commits != last.0 || view.unheld().next().is_some() || !self.claims.lock().is_empty() {
                 last = (view.commits, Some(Instant::now()));
             }
             !self.is_brief && !other.is_brief && last.1.is_some_and(|at| at.elapsed() < WATCH_CLOSELY_FOR)
@@ -35,35 +35,43 @@ impl Depot {
 
     /// Passes over a leader that keeps this depot's commits waiting. Its link stays, and so do its steps.
     pub(in crate::sync) async fn watch_leader(&self) -> Result<()> {
-        let awaited = |view: &View| {
-            self.depots_before(view).into_iter().next().filter(|_| view.unheld().next().is_some())
-        };
+        let awaited =
+            |view: &View| self.source(view).map(|it| it.depot).filter(|_| view.unheld().next().is_some());
         let leader = self.until(None, awaited).await;
         let (mut pulse, mut patience) =
             (Pulse::of(&leader.caller), Patience::new(Awaited::Leader, Instant::now()));
         while awaited(&self.view()).is_some_and(|now| Arc::ptr_eq(&now, &leader)) {
             if patience.has_run_out() {
-                tracing::info!(leader = leader.name(), "a slow leader is passed over");
-                self.update_peer(&leader, |state| state.conduct.pass_over(Instant::now()));
+                // Reading the inbox is dear, so it is left until it would decide something.
+                if self.work(Depot::has_work_for_a_leader).await? {
+                    tracing::info!(leader = leader.name(), "a slow leader is passed over");
+                    self.update_peer(&leader, |state| state.conduct.pass_over(Instant::now()));
+                }
                 break;
             }
             let (before, is_carrying) = (self.view().mainline, pulse.beat().await);
+            let view = self.view();
             // Between ticks some commit is nearly always waiting for the next.
-            let has_ticked = self.view().mainline != before && self.view().ticking_since.is_some();
-            let is_idle = !is_carrying && !has_ticked && self.work(Depot::could_be_merging).await?;
+            let has_ticked = view.mainline != before && view.ticking_since.is_some();
+            let is_idle = !is_carrying && !has_ticked && self.waits_only_for(&leader, &view);
             // So a leader must be twice as slow as this depot to lose by it.
             patience.note(Instant::now(), if is_idle { Sign::Idle } else { Sign::Traffic });
         }
         Ok(())
     }
 
-    /// Whether this depot has time on its hands and no merge under way, though there is work that no leader would hold back.
-    fn could_be_merging(&self) -> Result<bool> {
-        if self.coders.are_all_busy() || Lock::Mainline.try_take(self.replica.store())?.is_none() {
-            return Ok(false);
-        }
-        let session = self.replica.session()?;
-        let ready = inbox(&session)?.ready;
+    /// Whether this depot has time on its hands, and has made all of the leader's merges or is kept from the next by the leader.
+    fn waits_only_for(&self, leader: &Peer, view: &View) -> bool {
+        let is_merging = self.state.course.lock().intended > view.commits;
+        let is_level = leader.state().commits_soon() <= view.commits;
+        !is_merging
+            && !self.coders.are_all_busy()
+            && (is_level || leader.caller.longest_wait() >= BEAT)
+            && !self.state.pacing.lock().may_hold_back(view.backlog)
+    }
+
+    fn has_work_for_a_leader(&self) -> Result<bool> {
+        let ready = inbox(&self.replica.session()?)?.ready;
         Ok(!ready.is_empty() && !self.state.pacing.lock().may_hold_back(HeldCommit::edits_in(&ready)))
     }
 

@@ -1,7 +1,9 @@
-//! When a depot merges. One depot sets the pace and the rest replay its steps, so that the fleet
-//! shares one chain of deltas. That is for speed only: any depot may merge at any time.
+//! When a depot merges. Only the leader chooses, and the rest replay its steps, so that the fleet shares one chain of
+//! deltas. That is for speed only: any depot may merge at any time.
+//!
+//! After a fork the leader takes first what the others merged apart. They merge nothing until they can leap to it.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,13 +19,12 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::sync::commits::coders::Way;
 use crate::sync::depot::Depot;
 use crate::sync::depot::cadence::TICK_EVERY;
+use crate::sync::depot::course::Choice;
 use crate::sync::depot::pacing::{LOOK_AT_VANS_EVERY, SMALLEST_STEP};
-use crate::sync::depot::rejoin::Rejoin;
 use crate::sync::depot::replay::Replay;
 use crate::sync::link::peer::Peer;
 use crate::sync::node::MERGING;
 use crate::sync::view::View;
-use crate::sync::waiting::fitness::Fitness;
 use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 use crate::{Result, Role};
 
@@ -32,7 +33,7 @@ const LULL: Duration = Duration::from_millis(100);
 const GATHER: Duration = Duration::from_millis(1000);
 /// Commits of fewer edits than this are merged in ticks, unless more edits wait than a tick should take.
 const SMALL_COMMIT: u64 = 1_000;
-const LARGEST_TICK: u64 = 100_000;
+pub const LARGEST_TICK: u64 = 100_000;
 /// A step that more commits than this share does not wait for others, once they have stopped coming.
 const CROWD: usize = 8;
 /// Each further depot waits so much longer for the leader, so that one takes over and not all.
@@ -45,8 +46,10 @@ const LINKS_OPEN: Duration = Duration::from_secs(3);
 /// Where a depot's next step comes from.
 enum Turn {
     Replay(Replay),
-    Rejoin(Rejoin),
+    /// Unless another depot has taken the lead by the time that the merge begins.
     Lead,
+    /// Whoever leads.
+    Alone,
 }
 
 /// How long one commit has waited here, while this depot was idle for want of others that a depot ahead has merged.
@@ -90,49 +93,73 @@ impl Depot {
         // A busy peer may go on sending for ever.
         while first.unheld().any(|id| self.view().inbox.contains_key(id)) {
             let view = self.view();
-            if let Some(turn) = self.turn_to_follow(&view) {
-                self.take_turn(turn, &view).await?;
+            if let Some(step) = self.replayable(&view, None) {
+                self.replay(step).await?;
             }
-            if self.view().mainline == view.mainline && self.take_turn(Turn::Lead, &view).await? == 0 {
+            if self.view().mainline == view.mainline && self.take_turn(Turn::Alone, &view).await? == 0 {
                 break;
             }
         }
         Ok(self.view().mainline != first.mainline)
     }
 
-    fn turn_to_follow(&self, view: &View) -> Option<Turn> {
-        match (self.replayable(view), self.rejoinable(view)) {
-            (None | Some(Replay { is_leap: true, .. }), Some(step)) => Some(Turn::Rejoin(step)),
-            (Some(step), _) => Some(Turn::Replay(step)),
-            (None, None) => self.catching_up(view).map(Turn::Rejoin),
-        }
-    }
-
     async fn take_turn(&self, turn: Turn, view: &View) -> Result<usize> {
-        match turn {
-            Turn::Replay(step) => self.replay(step).await,
-            Turn::Rejoin(step) => self.rejoin(step).await,
-            Turn::Lead => {
-                let (stride, wanted) = match self.is_for_a_tick(view) {
-                    true if view.is_published() && self.is_step_wanted_at_once() => {
-                        (Stride::Step, LARGEST_TICK)
-                    }
-                    true => (Stride::Tick, LARGEST_TICK),
-                    false => (Stride::Step, self.size_of_next_step(view)),
-                };
-                self.make_room_for(wanted.min(view.backlog)).await;
-                self.write(move |node| {
-                    node.merge(stride, |session, old| node.oldest_ready(session, old, wanted))
-                })
-                .await
-            }
+        let may_give_way = match turn {
+            Turn::Replay(step) => return self.replay(step).await,
+            Turn::Lead => true,
+            Turn::Alone => false,
+        };
+        let (stride, wanted) = match self.is_for_a_tick(view) {
+            true if view.is_published() && self.is_step_wanted_at_once() => (Stride::Step, LARGEST_TICK),
+            true => (Stride::Tick, LARGEST_TICK),
+            false => (Stride::Step, self.size_of_next_step(view)),
+        };
+        self.make_room_for(wanted.min(view.backlog)).await;
+        let (apart, mut has_given_way) = (self.merged_apart(view), false);
+        let was_apart = !apart.is_empty();
+        let merging = self.write(move |node| {
+            let merged = node.merge(stride, |session, old| {
+                has_given_way = may_give_way && !node.leads(&node.view());
+                if has_given_way { Ok(Vec::new()) } else { node.oldest_ready(session, old, &apart, wanted) }
+            })?;
+            Ok(merged.max(has_given_way.into()))
+        });
+        let merged = merging.await?;
+        // The others can leap only to the end of a step.
+        if was_apart && self.merged_apart(&self.view()).is_empty() {
+            self.want_end(self.view().commits);
         }
+        Ok(merged)
     }
 
-    /// Enough commits to make `wanted` edits.
-    fn oldest_ready(&self, session: &Session, mainline: Mainline, wanted: u64) -> Result<Vec<HeldCommit>> {
-        let Inbox { ready, waiting, .. } = Inbox::read(session, mainline.ledger)?;
+    /// What other depots have merged off this one's chain, and is here or on its way.
+    fn merged_apart(&self, view: &View) -> BTreeSet<CommitId> {
+        let mut commits = BTreeSet::new();
+        for depot in self.depots() {
+            let state = depot.state();
+            let is_unmerged = |id: &&CommitId| view.inbox.contains_key(id) || state.is_offering(**id);
+            commits.extend(state.steps.merged_apart.iter().filter(is_unmerged));
+        }
+        commits
+    }
+
+    /// Enough commits to make `wanted` edits. Those that were merged `apart` need no others, and go first.
+    fn oldest_ready(
+        &self,
+        session: &Session,
+        mainline: Mainline,
+        apart: &BTreeSet<CommitId>,
+        wanted: u64,
+    ) -> Result<Vec<HeldCommit>> {
+        let Inbox { mut ready, waiting, .. } = Inbox::read(session, mainline.ledger)?;
         *self.state.stuck.lock() = waiting.iter().map(|(held, _)| held.id).collect();
+        let here = ready.iter().map(|held| held.id).filter(|id| apart.contains(id)).sorted().collect_vec();
+        if !here.is_empty() {
+            tracing::debug!(commits = here.len(), "commits that other depots merged apart are taken");
+            let first = Inbox::sort(session, mainline.ledger, here)?.ready;
+            let first = BTreeSet::from_iter(first.iter().map(|held| held.id));
+            ready.sort_by_key(|held| !first.contains(&held.id));
+        }
         Ok(first_step(ready, wanted))
     }
 
@@ -172,8 +199,7 @@ impl Depot {
             let mainline = self.until(None, |view| is_due(view).then_some(view.mainline)).await;
             sleep(REVIEW_AFTER).await;
             let view = self.view();
-            if view.mainline == mainline && (!view.holds.is_empty() || !self.depots_before(&view).is_empty())
-            {
+            if view.mainline == mainline && (!view.holds.is_empty() || !self.leads(&view)) {
                 self.write(|node| Gate::review(&node.replica).map(drop)).await?;
             }
             reviewed = Some(view.sequence).filter(|_| view.mainline == mainline);
@@ -203,8 +229,9 @@ impl Depot {
         loop {
             let changed = self.next_change();
             let (view, now) = (self.view(), Instant::now());
-            if let Some(turn) = self.turn_to_follow(&view) {
-                return turn;
+            let source = self.source(&view);
+            if let Some(step) = self.replayable(&view, source.as_ref()) {
+                return Turn::Replay(step);
             }
             let is_fetching = !self.claims.lock().is_empty();
             if view.inbox.len() != arrivals {
@@ -226,7 +253,8 @@ impl Depot {
             }
             let (is_hurried, backlog) = (self.is_hurried(), view.backlog);
             let gathered_at = self.state.pacing.lock().gathered_at();
-            let due = match self.depots_before(&view).len() as u32 {
+            let place = source.map_or(0, |source| source.place);
+            let due = match place {
                 0 if self.is_for_a_tick(&view) => {
                     let due = (last_busy + LULL).min(started + TICK_EVERY);
                     if is_hurried && !is_fetching {
@@ -247,38 +275,19 @@ impl Depot {
                     if view.unheld().nth(CROWD).is_some() { due.min(last_busy + GATHER / 2) } else { due }
                 }
                 0 => (last_busy + LULL).min(started + GATHER).max(gathered_at),
-                rank => leader_due + STAGGER * rank,
+                place => leader_due + STAGGER * place,
             };
-            if due <= Instant::now() || view.unheld().next().is_none() {
+            if view.unheld().next().is_none() {
                 return Turn::Lead;
+            } else if due <= Instant::now() {
+                return if place == 0 { Turn::Lead } else { Turn::Alone };
             }
             timeout_at(due.min(now + GATHER), changed).await.ok();
             let is_starved = furthest > view.commits && !self.coders.are_all_busy();
             if is_starved && starved.is_too_long_after(now.elapsed().min(GATHER), &view) {
-                return Turn::Lead;
+                return Turn::Alone;
             }
         }
-    }
-
-    /// The connected depots that come before this one, the leader first. The furthest of the fit leads, so that one that
-    /// has just come back catches up first; among equals, the lowest name.
-    pub(in crate::sync) fn depots_before(&self, view: &View) -> Vec<Arc<Peer>> {
-        let is_unfit = |fitness| fitness >= Fitness::Overloaded;
-        let own = (
-            is_unfit(self.fitness()),
-            Reverse(view.commits),
-            self.replica.name().to_owned(),
-            self.replica.key(),
-        );
-        let standing = |depot: &Arc<Peer>| {
-            let (state, name) = (depot.state(), depot.name().to_owned());
-            (is_unfit(state.conduct.fitness), Reverse(state.commits_soon()), name, depot.certificate.key())
-        };
-        self.depots()
-            .into_iter()
-            .filter(|depot| standing(depot) < own)
-            .sorted_by_cached_key(standing)
-            .collect()
     }
 
     /// Holds back the decoding of commits, unless the next step needs more of them in order to grow.
@@ -292,16 +301,28 @@ impl Depot {
         stride: Stride,
         choose: impl FnMut(&Session, Mainline) -> Result<Vec<HeldCommit>>,
     ) -> Result<usize> {
+        self.merge_as(stride, Choice::Own, choose)
+    }
+
+    pub(super) fn merge_as(
+        &self,
+        stride: Stride,
+        choice: Choice,
+        choose: impl FnMut(&Session, Mainline) -> Result<Vec<HeldCommit>>,
+    ) -> Result<usize> {
         let (started, mut edits, _way) = (Instant::now(), 0, self.make_way_for_a_step());
         let advance = self.replica.advance_or_set_aside(stride, choose, |session, mainline, commits| {
             edits = HeldCommit::edits_in(commits);
-            self.declare_intent(session, mainline, commits, stride)?;
+            self.declare_intent(session, mainline, commits, (stride, &choice))?;
             match stride {
                 Stride::Step => self.merge_and_encode(session, mainline, commits),
                 Stride::Tick => integrate(session, mainline, commits),
             }
-        })?;
-        let merged = match advance {
+        });
+        if !matches!(advance, Ok(Advance::Merged(1..))) {
+            self.state.course.lock().intended = 0;
+        }
+        let merged = match advance? {
             Advance::Merged(commits) => commits,
             Advance::SetAside(error) => {
                 self.report_failure(MERGING, &error);

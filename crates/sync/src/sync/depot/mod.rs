@@ -3,6 +3,7 @@
 mod arrears;
 mod cadence;
 mod copied_indexes;
+mod course;
 mod dates;
 mod directions;
 mod first_copy;
@@ -10,13 +11,13 @@ mod handover;
 mod indexing;
 mod laggards;
 mod lead;
+pub(super) mod leader;
 mod news;
 mod old_commits;
 mod pacing;
 pub(super) mod plan;
 mod publish;
 mod receipts;
-mod rejoin;
 mod replay;
 mod retrying;
 mod search;
@@ -34,10 +35,10 @@ use larch_history::CommitId;
 use parking_lot::Mutex;
 
 use self::cadence::Cadence;
+use self::course::Course;
 use self::directions::Attempts;
 use self::pacing::Pacing;
 use crate::Result;
-use crate::sync::link::message::Intent;
 use crate::sync::node::{MERGING, PUBLISHING, TAKING_HISTORY};
 use crate::sync::role::NodeWith;
 use crate::sync::tend::{Pace, Sealing, Tending};
@@ -49,8 +50,7 @@ pub type Depot = NodeWith<DepotState>;
 pub struct DepotState {
     pacing: Mutex<Pacing>,
     cadence: Mutex<Cadence>,
-    /// The steps that this depot has begun, less some that it has published.
-    intents: Mutex<Vec<Intent>>,
+    course: Mutex<Course>,
     /// The commits that could not merge when this depot last led. They may wait for days, which must not stop its ticks.
     stuck: Mutex<BTreeSet<CommitId>>,
     attempts: Attempts,
@@ -65,7 +65,7 @@ impl DepotState {
         DepotState {
             pacing: Mutex::new(Pacing::new()),
             cadence: Mutex::new(Cadence::new()),
-            intents: Mutex::default(),
+            course: Mutex::default(),
             stuck: Mutex::default(),
             attempts: Attempts::new(),
             is_behind: AtomicBool::new(false),

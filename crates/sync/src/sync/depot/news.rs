@@ -20,7 +20,7 @@ const SMALLEST_PUSHED_STEP: u64 = 16 * PIECE as u64;
 impl Depot {
     pub(in crate::sync) fn tell_depot(&self, telling: &mut Telling) {
         telling.fresh_starts();
-        telling.news.intents = self.untold_intents(telling.peer, telling.told);
+        self.tell_course(telling);
         telling.heir_lapses();
         let lacks = telling.view.lacks_history || self.is_passing_copy.load(Relaxed);
         telling.news.lacks_history =

@@ -1,6 +1,6 @@
 //! Noticing that a depot's mainline differs from ours, and finding the commits that make the difference.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 
 use larch_core::replica::commits::Gate;
@@ -10,6 +10,7 @@ use larch_history::{CommitId, Ledger, MainlineId};
 use larch_store::Session;
 
 use crate::sync::depot::Depot;
+use crate::sync::depot::leader::Lead;
 use crate::sync::link::message::{Intent, PlanStep, Request, ask};
 use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::view::View;
@@ -30,6 +31,10 @@ pub struct TheirSteps {
     /// Steps that it has begun and we have not, and how many commits it will have after its last.
     pub(super) intents: VecDeque<Intent>,
     pub(super) intended: u64,
+    pub(super) lead: Option<Lead>,
+    /// The counts of commits at which its steps end, from those that we have yet to publish.
+    pub(super) ends: BTreeSet<u64>,
+    pub(super) wanted_end: u64,
 }
 
 impl TheirSteps {
@@ -37,13 +42,25 @@ impl TheirSteps {
     pub(super) fn plan_again(&mut self) {
         self.planned = None;
     }
-}
 
-impl TheirSteps {
-    /// The steps that it has taken, and then those that it has begun, which may be some of the same.
+    /// Whether its chain is known to have gone by our mainline, and not through it.
+    pub(super) fn have_passed(&self, view: &View) -> bool {
+        if self.plan.iter().any(|step| step.from == view.mainline) {
+            return false;
+        }
+        let is_across = |next: &Intent| {
+            next.from != view.mainline
+                && next.commits_after.saturating_sub(next.commits.len() as u64) <= view.commits
+        };
+        self.intents.iter().find(|it| it.commits_after > view.commits).is_some_and(is_across)
+            || !self.merged_apart.is_empty() && self.planned.is_some_and(|(from, _)| from == view.mainline)
+    }
+
+    /// What it has merged apart, the steps that it has taken, and those that it has begun. Some may be the same.
     pub(super) fn commits_by_step(&self) -> impl Iterator<Item = &[CommitId]> {
         let taken = self.plan.iter().map(|step| &step.commits[..]);
-        taken.chain(self.intents.iter().map(|intent| &intent.commits[..]))
+        let begun = self.intents.iter().map(|intent| &intent.commits[..]);
+        std::iter::once(&self.merged_apart[..]).chain(taken).chain(begun)
     }
 }
 
@@ -115,14 +132,23 @@ impl Depot {
 
     /// The depot's mainline, if nothing that is known says how to get there from ours.
     pub(in crate::sync) fn unplanned(&self, depot: &Peer, view: &View) -> Option<MainlineId> {
-        let state = depot.state();
-        let theirs = state.mainline();
-        // On a link that stays, a plan is used up before the next is asked for.
-        let is_lasting = !self.is_brief && !depot.is_brief && state.steps.merged_apart.is_empty();
-        let is_planned = state.steps.plan.iter().any(|step| step.from == view.mainline)
-            && state.steps.planned.is_some_and(|(_, target)| is_lasting || target == theirs);
-        (theirs != view.mainline && !is_planned && state.steps.planned != Some((view.mainline, theirs)))
-            .then_some(theirs)
+        let is_lasting = !self.is_brief && !depot.is_brief;
+        let source = self.source(view).filter(|it| is_lasting && !std::ptr::eq(&*it.depot, depot));
+        let (is_off_course, state) = (source.is_some(), depot.state());
+        // The leader sees to any fork of that one's.
+        if source.is_some_and(|it| it.shares_leader_with(state.steps.lead.as_ref())) {
+            return None;
+        }
+        let (theirs, steps) = (state.mainline(), &state.steps);
+        let is_planned = steps.planned.is_some_and(|(from, target)| {
+            // On a link that stays, a plan is used up before the next is asked for.
+            let has_next = steps.plan.iter().any(|step| step.from == view.mainline);
+            // What it merged apart does not change with our mainline, and a follower takes the steps of one depot only.
+            let is_enough =
+                is_off_course || is_lasting && steps.plan.is_empty() && !steps.merged_apart.is_empty();
+            has_next && is_lasting || target == theirs && (has_next || is_enough || from == view.mainline)
+        });
+        (theirs != view.mainline && !is_planned).then_some(theirs)
     }
 
     /// With no mainline in common, the two ledgers tell which commits are missing.
@@ -131,6 +157,8 @@ impl Depot {
         let (head, roots) = self.borrow_head(depot, true).await?;
         let mut sessions = vec![self.replica.session()?];
         let ours = current(&sessions[0])?.mainline;
+        // Its step may have begun where our own ticks did.
+        let stride = if Succession::is_tick(&sessions[0], ours.id())? { Stride::Tick } else { Stride::Step };
         let theirs = Ledger(self.fetch_tree(depot, roots[0], ours.ledger.0, &mut sessions).await?);
         let difference = self.work(move |_| ours.ledger.difference(&sessions[1], theirs)).await?;
         // Merging never takes a commit out, so no step leads to a mainline that wrote off one of ours.
@@ -140,7 +168,7 @@ impl Depot {
             from: ours.id(),
             to: head.claim.to,
             commits: difference.gained.clone(),
-            stride: Stride::Step,
+            stride,
         });
         Ok((Vec::from_iter(step), difference.gained))
     }

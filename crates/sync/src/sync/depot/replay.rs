@@ -2,126 +2,108 @@
 
 use std::cmp::Reverse;
 
+use itertools::Itertools;
 use larch_core::replica::succession::{Stride, Succession};
-use larch_history::{CommitId, HeldCommit, Inbox, Mainline, MainlineId};
-use larch_store::Session;
+use larch_history::{CommitId, Inbox, MainlineId};
 
-use crate::exchange::ledgers::Recipe;
 use crate::sync::Node;
 use crate::sync::depot::Depot;
+use crate::sync::depot::course::Choice;
+use crate::sync::depot::lead::LARGEST_TICK;
+use crate::sync::depot::leader::Source;
+use crate::sync::depot::plan::TheirSteps;
 use crate::sync::link::message::Intent;
-use crate::sync::link::peer::{Peer, Told};
 use crate::sync::view::View;
 use crate::{Error, Result, Role};
 
-/// A depot that is further behind than this asks for a plan.
-const MOST_INTENTS: usize = 256;
-
-/// Another depot's step.
+/// Another depot's step, or some of its ticks as one merge.
 pub struct Replay {
     from: MainlineId,
     /// Known only if that depot has finished it.
     to: Option<MainlineId>,
     commits: Vec<CommitId>,
     stride: Stride,
-    /// Whether it only leads to that depot's mainline, from one where that depot never was.
-    pub is_leap: bool,
+    /// The merges by which that depot took those commits, if it has told of them.
+    intents: Vec<Intent>,
+}
+
+impl TheirSteps {
+    /// The most that one merge can take from this mainline, without passing one of the `ends`.
+    fn next(&self, view: &View, ends: &[u64]) -> Option<Replay> {
+        let are_here = |commits: &[CommitId]| commits.iter().all(|id| view.inbox.contains_key(id));
+        let (mut intents, mut edits) = (Vec::<Intent>::new(), 0);
+        for next in self.intents.iter().skip_while(|it| it.from != view.mainline) {
+            let may_join = |last: &Intent| {
+                [last.stride, next.stride] == [Stride::Tick; 2]
+                    && last.ledgers[1] == next.ledgers[0]
+                    && !ends.iter().any(|end| (view.commits + 1..=last.commits_after).contains(end))
+                    && edits < LARGEST_TICK
+            };
+            if !intents.last().is_none_or(may_join) || !are_here(&next.commits) {
+                break;
+            }
+            edits += view.edits_in(&next.commits);
+            intents.push(next.clone());
+        }
+        let (from, commits) =
+            (view.mainline, intents.iter().map(|it| &it.commits).kmerge().copied().collect_vec());
+        match self
+            .plan
+            .iter()
+            .find(|it| it.from == from && it.commits.len() >= commits.len() && are_here(&it.commits))
+        {
+            Some(step) => Some(Replay {
+                from,
+                to: Some(step.to),
+                commits: step.commits.clone(),
+                stride: step.stride,
+                intents,
+            }),
+            None => Some(Replay { from, to: None, commits, stride: intents.first()?.stride, intents }),
+        }
+    }
 }
 
 impl Depot {
-    /// Has other depots told that `commits` are about to be merged into `mainline`.
-    pub(in crate::sync) fn declare_intent(
-        &self,
-        session: &Session,
-        mainline: Mainline,
-        commits: &[HeldCommit],
-        stride: Stride,
-    ) -> Result<()> {
-        if commits.is_empty() {
-            return Ok(());
-        }
-        // Write-offs make this differ from a plain sum.
-        let after = mainline.ledger.with(session, commits)?;
-        let published = self.view().published_commits();
-        let mut intents = self.state.intents.lock();
-        intents.retain(|it| it.commits_after > published && it.from != mainline.id());
-        intents.push(Intent {
-            from: mainline.id(),
-            commits: itertools::sorted(commits.iter().map(|held| held.id)).collect(),
-            commits_after: after.len(),
-            ledgers: [mainline.ledger.hash(), after.hash()],
-            stride,
-        });
-        drop(intents);
-        self.depots().iter().for_each(|depot| self.update_peer(depot, |_| ()));
-        Ok(())
-    }
-
-    pub(in crate::sync) fn untold_intents(&self, peer: &Peer, told: &mut Told) -> Vec<Intent> {
-        if peer.is_brief {
-            return Vec::new();
-        }
-        let intents = self.state.intents.lock();
-        let untold = intents.iter().filter(|it| it.commits_after > told.intended).cloned().collect();
-        told.intended = intents.last().map_or(told.intended, |it| it.commits_after);
-        untold
-    }
-
-    pub(in crate::sync) fn hear_intents(&self, depot: &Peer, intents: Vec<Intent>) {
-        let view = self.view();
-        if intents.is_empty() || view.branch.is_none() {
-            return;
-        }
-        self.update_peer(depot, |state| {
-            for intent in intents {
-                let [from, to] = intent.ledgers;
-                self.recipes.hear(Recipe { from, commits: intent.commits.clone(), to });
-                state.steps.intended = intent.commits_after;
-                if intent.commits_after > view.commits {
-                    state.wanted.add(intent.commits.iter().filter(|id| !view.inbox.contains_key(id)));
-                    state.steps.intents.push_back(intent);
-                }
-            }
-            state.steps.intents.retain(|it| it.commits_after > view.commits);
-            state.steps.intents.truncate(MOST_INTENTS);
-            state.pull_in_order_of_steps();
-        });
-        self.coders.reconsider();
-    }
-
-    /// The step that the furthest depot took from this mainline, among those whose commits are all here.
-    pub(in crate::sync) fn replayable(&self, view: &View) -> Option<Replay> {
-        let is_ready = |from: MainlineId, commits: &[CommitId]| {
-            from == view.mainline && commits.iter().all(|id| view.inbox.contains_key(id))
-        };
-        let depots = self.linked(Role::Depot).into_iter();
-        let steps = depots.filter_map(|depot| {
+    /// A follower keeps to the steps of its `source`. The leader takes those of the furthest depot that has any from here.
+    pub(super) fn replayable(&self, view: &View, source: Option<&Source>) -> Option<Replay> {
+        let ends = self.ends_to_come(view, source);
+        let depots = source.map_or_else(|| self.linked(Role::Depot), |it| vec![it.depot.clone()]);
+        let steps = depots.iter().filter_map(|depot| {
             let state = depot.state();
-            let finished = state.steps.plan.iter().map(|it| (it.from, Some(it.to), &it.commits, it.stride));
-            let intended = state.steps.intents.iter().map(|it| (it.from, None, &it.commits, it.stride));
-            let (from, to, commits, stride) = finished.chain(intended).find(|it| is_ready(it.0, it.2))?;
-            let is_leap = to.is_some() && !state.steps.merged_apart.is_empty();
-            let step = Replay { from, to, commits: commits.clone(), stride, is_leap };
-            Some((Reverse(state.commits_soon()), depot.name().to_owned(), step))
+            // More may have been heard since, and no intent is heard before the end that it follows.
+            let ends = [&ends[..], &Vec::from_iter(state.steps.ends.iter().copied())].concat();
+            Some(((Reverse(state.commits_soon()), depot.name()), state.steps.next(view, &ends)?))
         });
-        steps.min_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1))).map(|(.., step)| step)
+        steps.min_by_key(|(rank, _)| *rank).map(|(_, step)| step)
     }
 
-    pub(in crate::sync) async fn replay(
+    pub(super) async fn replay(
         &self,
-        Replay { from, to, commits, stride, .. }: Replay,
+        Replay { from, to, commits, stride, intents }: Replay,
     ) -> Result<usize> {
         let planned = commits.len();
         tracing::debug!(?from, ?to, "another depot's step is replayed");
+        if intents.len() > 1 {
+            tracing::debug!(ticks = intents.len(), "several ticks are replayed in one merge");
+        }
         self.make_room_for(self.view().edits_in(&commits)).await;
         let (merged, reached) = self
             .write(move |node| {
-                let merged = node.merge(stride, |session, mainline| {
-                    Ok(if mainline.id() == from {
-                        Inbox::sort(session, mainline.ledger, commits.clone())?.ready
-                    } else {
-                        Vec::new()
-                    })
+                let first = intents
+                    .first()
+                    .filter(|_| to.is_none() && intents.len() > 1)
+                    .map(|it| it.commits.clone());
+                let merged = node.merge_as(stride, Choice::Replayed(intents), |session, mainline| {
+                    if mainline.id() != from {
+                        return Ok(Vec::new());
+                    }
+                    let ready = |commits| Ok(Inbox::sort(session, mainline.ledger, commits)?.ready);
+                    match (ready(commits.clone())?, &first) {
+                        // A commit may be waiting for the ledger of one of these very ticks.
+                        (some, Some(first)) if some.len() < planned => ready(first.clone()),
+                        (all, _) => Ok(all),
+                    }
                 })?;
                 Ok((merged, Succession::next(&node.replica.session()?, from)?))
             })

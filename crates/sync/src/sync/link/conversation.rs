@@ -184,6 +184,7 @@ impl Node {
             cannot_store: _,
             sought_hops,
             intents,
+            bearing,
             coming,
             vouchers,
             your_head,
@@ -242,7 +243,7 @@ impl Node {
         match &tie {
             // A depot's clone takes mainline first. A bulk commit would otherwise bring the same trees again.
             Tie::DepotToDepot(_) | Tie::DepotToVan(_) if self.view().branch.is_none() => offers.clear(),
-            Tie::DepotToDepot(depot) => depot.hear_intents(peer, intents),
+            Tie::DepotToDepot(depot) => depot.hear_course(peer, (bearing, intents), head),
             Tie::VanToVan(van) => van.hear_coming(peer, coming),
             Tie::DepotToVan(_) | Tie::VanToDepot(_) => {}
         }

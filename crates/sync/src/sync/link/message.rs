@@ -39,6 +39,7 @@ use crate::exchange::route::OwnWork;
 use crate::exchange::safekeeping::Around;
 use crate::exchange::slices::{Push, SliceName};
 use crate::exchange::stream::Voucher;
+use crate::sync::depot::leader::Lead;
 use crate::sync::link::addresses::Addresses;
 use crate::sync::link::roster_news::RulingKeys;
 use crate::sync::step::Step;
@@ -147,6 +148,8 @@ tagged! {
         360 => lacks_history: Option<bool>,
         /// From one depot to another: steps that the sender has begun.
         12 => intents: Vec<Intent>,
+        /// From one depot to another.
+        112 => bearing: Option<Bearing>,
         /// To a van that is further from a depot: all the steps that the sender is downloading.
         13 => coming: Option<Vec<Step>>,
         /// In place of `head`: the [name](Step::name) of one that the receiver has lately sent on this link.
@@ -196,6 +199,18 @@ tagged! {
         /// The roots of the ledger before and after.
         300 => ledgers: [Hash; 2],
         340 => stride: Stride,
+    }
+}
+
+tagged! {
+    /// Whose steps a depot makes, and where they end. It is told whenever it changes, and never after the intents that follow.
+    #[derive(Clone, Default, PartialEq)]
+    pub struct Bearing {
+        1 => lead: Option<Lead>,
+        /// The counts of commits at which the sender's unpublished steps end.
+        2 => ends: Vec<u64>,
+        /// To the depot that the sender follows: it is waiting for a step that ends at this count, or soon after.
+        3 => wanted_end: u64,
     }
 }
 

@@ -16,7 +16,7 @@ use crate::sync::commits::bases::HeldByPeer;
 use crate::sync::commits::ledgers::LastLedger;
 use crate::sync::commits::wanted::Wanted;
 use crate::sync::depot::plan::TheirSteps;
-use crate::sync::link::message::Profile;
+use crate::sync::link::message::{Bearing, Profile};
 use crate::sync::link::roster_news::ToldFacts;
 use crate::sync::step::Step;
 use crate::sync::van::source::{Source, Taker};
@@ -127,6 +127,7 @@ pub struct Told {
     /// The inbox as it was last offered whole, with the sequence of that view.
     pub inbox: Option<(u64, Vec<CommitId>)>,
     pub intended: u64,
+    pub bearing: Bearing,
     pub coming: Vec<Step>,
     pub last_voucher: Option<Voucher>,
     pub distance: Option<u8>,
