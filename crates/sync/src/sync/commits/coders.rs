@@ -101,7 +101,7 @@ impl Coders {
         self.usual.available_permits() == 0
     }
 
-    async fn until(&self, holds: impl Fn() -> bool) {
+    pub async fn until(&self, holds: impl Fn() -> bool) {
         loop {
             let reconsidered = self.reconsidered.notified();
             if holds() {

@@ -7,6 +7,7 @@ pub(super) mod custody;
 pub(super) mod decoded;
 pub(super) mod head_start;
 pub(super) mod intake;
+pub(super) mod lanes;
 pub(super) mod ledgers;
 pub(super) mod missing;
 pub(super) mod packing;

@@ -16,6 +16,7 @@ use crate::sync::commits::runs::Fetched;
 use crate::sync::commits::wanted::{ALONE_AT_ONCE, Pull};
 use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::node::{FIRST_RETRY, LAST_RETRY};
+use crate::sync::role::Tie;
 use crate::tables::COMMITS;
 use crate::{Error, Result};
 
@@ -144,6 +145,16 @@ impl Node {
             return Ok(());
         }
         let _claim = self.claim(peer, &mut vec![id]).await;
+        let fetch = self.fetch_claimed(peer, id);
+        if !matches!(self.tie_to(peer), Tie::DepotToDepot(_)) || self.view().inbox.contains_key(&id) {
+            return fetch.await;
+        }
+        peer.lanes
+            .admit(peer.caller.round_trip(), (&self.coders, || self.is_intended(id)), Box::pin(fetch))
+            .await
+    }
+
+    async fn fetch_claimed(&self, peer: &Peer, id: CommitId) -> Result<()> {
         // Every other depot offers the commit too, and each has waited for the first.
         if self.view().inbox.contains_key(&id) {
             return Ok(());

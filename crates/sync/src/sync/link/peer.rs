@@ -43,6 +43,7 @@ pub struct Peer {
     pub delivering: tokio::sync::Mutex<()>,
     pub mainlines: HeldByPeer,
     pub last_ledger: LastLedger,
+    pub lanes: crate::sync::commits::lanes::Lanes,
     pub attachments: crate::sync::attachments::AttachmentLink,
     /// Held while a van takes copies of this depot's commits, so that none is fetched twice.
     pub taking_copies: tokio::sync::Mutex<()>,
@@ -226,6 +227,7 @@ impl Peer {
             profile,
             mainlines: HeldByPeer::default(),
             last_ledger: LastLedger::default(),
+            lanes: Default::default(),
             attachments: Default::default(),
             taking_copies: Default::default(),
             answering: Arc::default(),
