@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::sync::budget::Budget;
+use crate::sync::depot::pacing::{MOST_GROWTH, SMALLEST_STEP};
 
 pub const TICK_EVERY: Duration = Duration::from_millis(250);
 /// A fleet is quiet once nothing has merged for this long.
@@ -37,12 +38,22 @@ pub struct Cadence {
     last_merge: Option<(Instant, Instant)>,
     /// When the first tick was made that no step has taken.
     gathering_since: Option<Instant>,
+    /// The edits merged since the last step began, and those of that step, unless the fleet has been quiet since.
+    gathered: u64,
+    last_step: u64,
 }
 
 impl Cadence {
     pub fn new() -> Cadence {
         let small_steps = Budget::new(SMALL_STEP_BURST, SMALL_STEP_EVERY);
-        Cadence { small_steps, busy_since: Instant::now(), last_merge: None, gathering_since: None }
+        Cadence {
+            small_steps,
+            busy_since: Instant::now(),
+            last_merge: None,
+            gathering_since: None,
+            gathered: 0,
+            last_step: 0,
+        }
     }
 
     pub fn next_tick_at(&self) -> Instant {
@@ -58,11 +69,19 @@ impl Cadence {
         self.quiet_at() <= Instant::now() && !self.small_steps.is_spent()
     }
 
+    /// How many more edits the next step has room for. When a night's commits come all at once, its first steps must be
+    /// small, or the links would stand idle while every depot fetched and encoded a large one.
+    pub fn room_in_step(&self) -> u64 {
+        let last = if self.quiet_at() <= Instant::now() { 0 } else { self.last_step };
+        last.saturating_mul(MOST_GROWTH).max(SMALLEST_STEP).saturating_sub(self.gathered)
+    }
+
     /// A merge that began then has just ended.
-    pub fn merged(&mut self, begun: Instant) {
+    pub fn merged(&mut self, begun: Instant, edits: u64) {
         if self.quiet_at() <= begun {
-            self.busy_since = begun;
+            (self.busy_since, self.last_step) = (begun, 0);
         }
+        self.gathered = self.gathered.saturating_add(edits);
         self.last_merge = Some((begun, Instant::now()));
     }
 
@@ -75,13 +94,14 @@ impl Cadence {
     pub fn step_due(&mut self, more: More) -> Instant {
         let since = self.gathering_since();
         let least = if more == More::Coming { SHORTEST_GATHERING } else { Duration::ZERO };
-        let gathered = since + ((since - self.busy_since) / BUSY_SHARE).clamp(least, LONGEST_GATHERING);
+        let gathering = ((since - self.busy_since) / BUSY_SHARE).clamp(least, LONGEST_GATHERING);
+        let gathered = if self.room_in_step() == 0 { since } else { since + gathering };
         gathered.min(self.quiet_at()).max(self.small_steps.ready_at().min(since + SMALL_STEP_EVERY))
     }
 
     /// A step is about to be made.
     pub fn begin_step(&mut self) {
-        self.gathering_since = None;
+        (self.gathering_since, self.last_step) = (None, std::mem::take(&mut self.gathered));
     }
 
     pub fn count_small_step(&mut self) {
@@ -99,7 +119,7 @@ mod tests {
             (Cadence::new(), Instant::now(), vec![], false);
         for tick in 0..ticks {
             if is_busy(tick) {
-                cadence.merged(Instant::now());
+                cadence.merged(Instant::now(), 1);
                 is_gathering = true;
             }
             if is_gathering && cadence.step_due(More::None) <= Instant::now() {
@@ -120,6 +140,19 @@ mod tests {
         assert!(steps.windows(2).all(|pair| pair[1] - pair[0] <= 10.25));
         assert!(steps.len() <= 70, "{} steps in ten minutes", steps.len());
         assert!((600.0..=601.0).contains(steps.last().unwrap()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rush_starts_with_a_small_step_at_once_and_each_is_three_times_the_last() {
+        let mut cadence = Cadence::new();
+        for size in [1, 3, 9].map(|times| times * SMALLEST_STEP) {
+            assert_eq!(cadence.room_in_step(), size);
+            cadence.merged(Instant::now(), size);
+            assert_eq!(cadence.step_due(More::Coming), Instant::now());
+            cadence.begin_step();
+        }
+        tokio::time::advance(QUIET).await;
+        assert_eq!(cadence.room_in_step(), SMALLEST_STEP);
     }
 
     #[tokio::test(start_paused = true)]

@@ -110,8 +110,10 @@ impl Depot {
             Turn::Alone => false,
         };
         let (stride, wanted) = match self.is_for_a_tick(view) {
-            true if view.is_published() && self.is_step_wanted_at_once() => (Stride::Step, LARGEST_TICK),
-            true => (Stride::Tick, LARGEST_TICK),
+            true if view.is_published() && self.is_step_wanted_at_once() => {
+                (Stride::Step, self.size_of_next_tick())
+            }
+            true => (Stride::Tick, self.size_of_next_tick()),
             false => (Stride::Step, self.size_of_next_step(view)),
         };
         self.make_room_for(wanted.min(view.backlog)).await;
@@ -169,6 +171,15 @@ impl Depot {
         let mut sizes = view.unheld().filter(|id| !stuck.contains(id)).map(|id| view.inbox[id].edits);
         let add = |sum, edits| (edits < SMALL_COMMIT).then(|| sum + edits).filter(|sum| *sum <= LARGEST_TICK);
         sizes.try_fold(0, add).is_some()
+    }
+
+    fn size_of_next_tick(&self) -> u64 {
+        let is_paced = !self.is_hurried() && self.linked(Role::Van).iter().any(|van| !van.is_brief);
+        if is_paced {
+            self.state.cadence.lock().room_in_step().clamp(SMALLEST_STEP, LARGEST_TICK)
+        } else {
+            LARGEST_TICK
+        }
     }
 
     fn is_step_wanted_at_once(&self) -> bool {
@@ -333,7 +344,7 @@ impl Depot {
             let Mainline { version, ledger } = current(&self.replica.session()?)?.mainline;
             let commits = ledger.len();
             tracing::debug!(commits, edits, ?stride, took = ?started.elapsed(), "commits are merged");
-            self.state.cadence.lock().merged(started);
+            self.state.cadence.lock().merged(started, edits);
             let mut pacing = self.state.pacing.lock();
             pacing.keys = version.contents.len();
             match stride {

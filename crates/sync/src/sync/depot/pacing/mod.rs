@@ -20,7 +20,7 @@ const LONGEST_STEP: Duration = Duration::from_secs(90);
 const GATHERING_SHARE: u32 = 4;
 const LONGEST_GATHERING: Duration = Duration::from_secs(4);
 /// Speeds that were measured on small steps say little of far larger ones.
-const MOST_GROWTH: u64 = 3;
+pub const MOST_GROWTH: u64 = 3;
 /// Once the vans have been busy for so long, round trips no longer hide their speed, and steps may grow faster.
 const SPEED_SHOWS_AFTER: Duration = Duration::from_secs(4);
 const GROWTH_AT_A_KNOWN_SPEED: u64 = 32;
