@@ -74,7 +74,7 @@ async fn play_night(seed: u64) -> Result<()> {
     sleep(GRACE).await;
 
     let names = depots.clone().map(|depot| layout.name(depot)).collect_vec();
-    if let Err(detail) = judge(&names, settled..stopped) {
+    if let Err(detail) = judge(&names, settled..stopped, trouble) {
         trace::violate(Violation {
             check: Check::OneChain,
             detail: format!("{detail}; {trouble:?}; {layout}"),
@@ -105,7 +105,7 @@ fn work(shared: &Shared, layout: &Layout, round: usize) -> Result<()> {
 }
 
 /// Goes by what each depot reported: the mainlines that it reached, and the steps that it published.
-fn judge(depots: &[String], watched: Range<Instant>) -> Result<(), String> {
+fn judge(depots: &[String], watched: Range<Instant>, trouble: Trouble) -> Result<(), String> {
     let count = |word: &str| word.trim_start_matches("commits=").parse::<u64>().ok();
     let commits = |detail: &str| detail.split(' ').find_map(count).expect("each names its commits");
     let mainlines = depots.iter().map(|depot| trace::recall(depot, MAINLINE)).collect_vec();
@@ -125,7 +125,9 @@ fn judge(depots: &[String], watched: Range<Instant>) -> Result<(), String> {
     if !ends.iter().all_equal() || ends[0].is_empty() {
         return Err(format!("the depots ended their steps at {ends:?}"));
     }
-    if by(watched.end).min() < by(watched.end - LONGEST_LAG).max() {
+    // Every depot encodes every step, so one that is slow at that cannot keep up.
+    let excused = usize::from(matches!(trouble, Trouble::LeaderEncodesSlowly));
+    if by(watched.end).skip(excused).min() < by(watched.end - LONGEST_LAG).max() {
         return Err(format!(
             "the depots had {:?} commits when the crews stopped",
             by(watched.end).collect_vec()

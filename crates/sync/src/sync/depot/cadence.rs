@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::sync::budget::Budget;
-use crate::sync::depot::pacing::{MOST_GROWTH, SMALLEST_STEP};
+use crate::sync::depot::pacing::{IDLE, MOST_GROWTH, SMALLEST_STEP};
 
 pub const TICK_EVERY: Duration = Duration::from_millis(250);
 /// A fleet is quiet once nothing has merged for this long.
@@ -38,7 +38,7 @@ pub struct Cadence {
     last_merge: Option<(Instant, Instant)>,
     /// When the first tick was made that no step has taken.
     gathering_since: Option<Instant>,
-    /// The edits merged since the last step began, and those of that step, unless the fleet has been quiet since.
+    /// The edits merged since the last step began, and those of that step, unless the fleet has long been quiet since.
     gathered: u64,
     last_step: u64,
 }
@@ -72,14 +72,17 @@ impl Cadence {
     /// How many more edits the next step has room for. When a night's commits come all at once, its first steps must be
     /// small, or the links would stand idle while every depot fetched and encoded a large one.
     pub fn room_in_step(&self) -> u64 {
-        let last = if self.quiet_at() <= Instant::now() { 0 } else { self.last_step };
+        let last = if self.quiet_at() + IDLE <= Instant::now() { 0 } else { self.last_step };
         last.saturating_mul(MOST_GROWTH).max(SMALLEST_STEP).saturating_sub(self.gathered)
     }
 
     /// A merge that began then has just ended.
     pub fn merged(&mut self, begun: Instant, edits: u64) {
         if self.quiet_at() <= begun {
-            (self.busy_since, self.last_step) = (begun, 0);
+            self.busy_since = begun;
+        }
+        if self.quiet_at() + IDLE <= begun {
+            self.last_step = 0;
         }
         self.gathered = self.gathered.saturating_add(edits);
         self.last_merge = Some((begun, Instant::now()));
@@ -151,7 +154,7 @@ mod tests {
             assert_eq!(cadence.step_due(More::Coming), Instant::now());
             cadence.begin_step();
         }
-        tokio::time::advance(QUIET).await;
+        tokio::time::advance(QUIET + IDLE).await;
         assert_eq!(cadence.room_in_step(), SMALLEST_STEP);
     }
 

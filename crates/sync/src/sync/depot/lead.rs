@@ -111,9 +111,9 @@ impl Depot {
         };
         let (stride, wanted) = match self.is_for_a_tick(view) {
             true if view.is_published() && self.is_step_wanted_at_once() => {
-                (Stride::Step, self.size_of_next_tick())
+                (Stride::Step, self.size_of_next_tick(view))
             }
-            true => (Stride::Tick, self.size_of_next_tick()),
+            true => (Stride::Tick, self.size_of_next_tick(view)),
             false => (Stride::Step, self.size_of_next_step(view)),
         };
         self.make_room_for(wanted.min(view.backlog)).await;
@@ -173,13 +173,17 @@ impl Depot {
         sizes.try_fold(0, add).is_some()
     }
 
-    fn size_of_next_tick(&self) -> u64 {
-        let is_paced = !self.is_hurried() && self.linked(Role::Van).iter().any(|van| !van.is_brief);
-        if is_paced {
-            self.state.cadence.lock().room_in_step().clamp(SMALLEST_STEP, LARGEST_TICK)
-        } else {
-            LARGEST_TICK
+    fn size_of_next_tick(&self, view: &View) -> u64 {
+        if self.is_hurried() || self.linked(Role::Van).iter().all(|van| van.is_brief) {
+            return LARGEST_TICK;
         }
+        // Like a step, it has at least as many edits as the inbox has commits.
+        self.state
+            .cadence
+            .lock()
+            .room_in_step()
+            .max(view.inbox.len() as u64)
+            .clamp(SMALLEST_STEP, LARGEST_TICK)
     }
 
     fn is_step_wanted_at_once(&self) -> bool {

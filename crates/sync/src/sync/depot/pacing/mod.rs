@@ -34,7 +34,7 @@ const CAUTION: f64 = 0.8;
 /// A depot that cannot get ahead of its vans still grows its steps to this much work, as small ones slow it further.
 const STEADY_WORK: Duration = Duration::from_secs(10);
 /// After vans have had nothing to take for this long, a new night starts.
-const IDLE: Duration = Duration::from_secs(10);
+pub const IDLE: Duration = Duration::from_secs(10);
 const MOST_AHEAD: usize = 256;
 /// How often a depot looks at how far its vans have come, while they are busy.
 pub const LOOK_AT_VANS_EVERY: Duration = Duration::from_millis(50);
