@@ -27,7 +27,7 @@ pub enum Slowness {
     /// Each job takes this long, on one of four cores.
     OfProcessor(Duration),
     /// Each merge, and each encoding of a step, keeps all other jobs waiting for this long.
-    OfMerging { merge: Duration, encoding: Duration },
+    AtMerging { merge: Duration, encoding: Duration },
 }
 
 pub struct SlowMachine {
@@ -56,7 +56,7 @@ impl SlowMachine {
             let (in_turn, alone) = match self.slowness {
                 Slowness::OfDisk(each) => (each * writes as u32, each * reads as u32),
                 Slowness::OfProcessor(each) => (each / 4, each * 3 / 4),
-                Slowness::OfMerging { merge, encoding } => {
+                Slowness::AtMerging { merge, encoding } => {
                     let [merges, encodings] = [0, 1].map(|at| heavy_jobs()[at] - heavy_before[at]);
                     (merge * merges + encoding * encodings + Duration::from_micros(1), Duration::ZERO)
                 }

@@ -28,7 +28,7 @@ const USUAL: Slowness = merging(200, 200);
 const LONGEST_LAG: Duration = Duration::from_secs(5);
 
 const fn merging(merge: u64, encoding: u64) -> Slowness {
-    Slowness::OfMerging { merge: Duration::from_millis(merge), encoding: Duration::from_millis(encoding) }
+    Slowness::AtMerging { merge: Duration::from_millis(merge), encoding: Duration::from_millis(encoding) }
 }
 
 /// The first depot leads when these strike.
