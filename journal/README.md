@@ -41,6 +41,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [What a sync on a LAN waits for](syncing-on-a-lan.md)
 - [What an edit costs a van](cost-of-an-edit.md)
 - [When to relay](when-to-relay.md)
+- [Weighing a route by time](routes-by-time.md)
 - [Why far links stayed half empty](far-links.md)
 
 ## Review

@@ -89,7 +89,7 @@ pub fn add_step_across_a_fork(exchange: &Exchange, request: &Bundle) -> Result<(
         return Ok(());
     }
     let added = match request.trail.ledger(&session)? {
-        Ok(ledger) => exchange.add_direct_step(Base::Rebuilt(own, ledger), None, stored.as_ref())?,
+        Ok(ledger) => exchange.add_direct_step(Base::Rebuilt(own, ledger), None, stored.as_ref(), 0)?,
         Err(reason) => Err(reason),
     };
     if let (Err(reason), None) = (added, stored) {

@@ -1,13 +1,18 @@
-//! Direct steps: one delta to the head, for a van that stored steps serve badly or not at all.
+//! Direct steps: one delta for a van that stored steps serve badly or not at all.
+//!
+//! It leads to the head, unless it only has to bring a van back to the steps that its neighbours take.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 
 use itertools::Itertools;
 use larch_core::replica::{BYTES_PER_EDIT, current, retained};
 use larch_history::{CommitId, Ledger, Mainline, MainlineId, Version, rewind};
 use larch_records::limits::limits;
 use larch_store::{Batch, Session};
+use larch_transfer::Parcel;
 use larch_tree::KeyRange;
+use parking_lot::Mutex;
 
 use super::Exchange;
 use super::net_change::guess_bytes;
@@ -16,13 +21,30 @@ use super::publish::SMALL_COPY;
 use super::route::{Holdings, Route, STEP_OVERHEAD, Steps};
 use super::step::blend::{Bases, Second};
 use super::step::{Claim, Step, keep_step};
-use crate::tables::HEAD;
+use crate::tables::{HEAD, STEPS};
 use crate::{Error, Result};
 
 /// A van does not wait for a step that might save fewer bytes than this.
 const LEAST_SAVING: u64 = 2048;
+const MOST_REMEMBERED: usize = 1024;
 
-/// The most that a direct step may take in place of `bytes`. Stored steps are shared with other vans, so it must
+/// The deltas of the latest direct steps. One that is forgotten can only cost a van time.
+#[derive(Default)]
+pub struct DirectSteps(Mutex<VecDeque<Parcel>>);
+
+impl DirectSteps {
+    pub fn has(&self, parcel: Parcel) -> bool {
+        self.0.lock().contains(&parcel)
+    }
+
+    fn note(&self, parcel: Parcel) {
+        let mut all = self.0.lock();
+        all.truncate(MOST_REMEMBERED - 1);
+        all.push_front(parcel);
+    }
+}
+
+/// The most that a direct step may take in place of `bytes` over one link. Stored steps are ready, so it must
 /// save a sixth. `None` if that is less than asking for it costs.
 pub fn budget_against(bytes: u64) -> Option<u64> {
     (bytes / 6 >= STEP_OVERHEAD).then(|| bytes - bytes / 6)
@@ -33,7 +55,7 @@ pub fn budget_worth_a_wait(route: &Route) -> Option<u64> {
     if route.wears_the_disk {
         return Some(route.bytes);
     }
-    budget_against(route.bytes).filter(|budget| route.bytes - budget >= LEAST_SAVING)
+    budget_against(route.time).filter(|budget| route.time - budget >= LEAST_SAVING)
 }
 
 /// Where a direct step starts.
@@ -55,17 +77,31 @@ impl Exchange {
         Ok(self.route_to_head(&session, holdings, Steps::All)?.filter(|route| !is_worse_than_a_copy(route)))
     }
 
-    /// Stores a step from `base` to the head, if that beats `stored`. It draws on the van's `own` commit, if given.
+    /// Stores a step from `base`, if that beats `stored`. It draws on the van's `own` commit, if given.
     /// If there can be no such step, says why.
     pub fn add_direct_step(
         &self,
         base: Base,
         own: Option<CommitId>,
         stored: Option<&Route>,
+        neighbours: u8,
     ) -> Result<Result<(), NoDelta>> {
         let (session, mut batch) = (self.replica.session()?, Batch::default());
         let head = HEAD.get(&session, &())?.map(|head| retained(&session, head.claim.to)).transpose()?;
-        let Some(target) = head.flatten() else { return Ok(Err(NoDelta::NothingShared)) };
+        let Some(head) = head.flatten() else { return Ok(Err(NoDelta::NothingShared)) };
+        let (id, ledger) = match base {
+            Base::Rebuilt(id, ledger) => (id, Some(ledger)),
+            Base::Retained(id) => (id, retained(&session, id)?.map(|it| it.ledger)),
+        };
+        let is_astray = neighbours > 0 && stored.and_then(Route::start) != Some(id);
+        let (target, stored) = match ledger.filter(|_| is_astray) {
+            Some(ledger) => match self.way_back(&session, ledger, head, stored)? {
+                Some(way) => way,
+                None => return Ok(Ok(())),
+            },
+            None => (head, stored.cloned()),
+        };
+        let stored = stored.as_ref();
         let is_rebuilt = matches!(base, Base::Rebuilt(..));
         // Rebuilding is dear, so where steps lead from that very mainline the guess comes first.
         if let (Base::Rebuilt(id, ledger), Some(route), None) = (base, stored, own)
@@ -91,16 +127,54 @@ impl Exchange {
             None => Some(u64::MAX),
             // Rebuilding has cost more than encoding will, and a guess cannot see what picks save.
             Some(route) if route.wears_the_disk => Some(route.bytes),
-            Some(route) if is_rebuilt || bases.second.is_some() => budget_against(route.bytes),
+            Some(route) if is_rebuilt || bases.second.is_some() => budget_against(route.time),
             Some(route) => {
                 promising_budget(&session, (base.id(), base.ledger, Some(base.version)), target, route)?
             }
         };
         let Some(budget) = budget else { return Ok(Ok(())) };
-        if self.step_within(&session, &mut batch, bases, target, budget)?.is_some() {
+        if let Some(step) = self.step_within(&session, &mut batch, bases, target, budget)? {
+            step.claim.parcel.inspect(|parcel| self.direct_steps.note(*parcel));
             session.commit(batch)?;
         }
         Ok(Ok(()))
+    }
+
+    /// The first mainline on the usual way to the `head` that has all of `ledger`, and the `stored` route as far as there.
+    /// `None` if no direct step could beat that, so that the van's mainline is not worth rebuilding.
+    fn way_back(
+        &self,
+        session: &Session,
+        ledger: Ledger,
+        head: Mainline,
+        stored: Option<&Route>,
+    ) -> Result<Option<(Mainline, Option<Route>)>> {
+        let ends = match stored {
+            Some(route) => route.steps.iter().map(|step| step.claim).collect_vec(),
+            None => {
+                let all: Vec<_> = STEPS.all(session).map_ok(|(_, kept)| kept.step.claim).try_collect()?;
+                all.into_iter().sorted_by_key(|claim| claim.commits).collect()
+            }
+        };
+        let is_possible = head.ledger.covers(session, ledger)?;
+        for (at, claim) in ends.iter().enumerate().filter(|(_, it)| is_possible && it.commits >= ledger.len())
+        {
+            let Some(end) = retained(session, claim.to)? else { continue };
+            if !end.ledger.covers(session, ledger)?
+                || stored.is_none() && self.chain(session, claim.to, head.id())?.is_none()
+            {
+                continue;
+            }
+            let Some(route) = stored.map(|route| route.as_far_as(at)) else {
+                return Ok(Some((end, None)));
+            };
+            let share = ledger.edits_until(session, end.ledger)? as f64 / route.edits().max(1) as f64;
+            let bytes: u64 = route.steps.iter().filter_map(|it| it.claim.parcel).map(|it| it.bytes).sum();
+            let may_pay =
+                budget_against(route.time).is_some_and(|budget| share * (bytes as f64) < budget as f64);
+            return Ok(may_pay.then_some((end, Some(route))));
+        }
+        Ok(Some((head, stored.cloned())))
     }
 
     fn find_base(

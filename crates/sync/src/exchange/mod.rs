@@ -48,6 +48,7 @@ pub struct Exchange {
     pub(crate) shelf: Shelf,
     pub(crate) encodings: one_visit::Encodings,
     pub(crate) streams: std::sync::Arc<stream::making::Streams>,
+    direct_steps: direct::DirectSteps,
     coding_alone: Mutex<()>,
 }
 
@@ -62,6 +63,7 @@ impl Exchange {
             shelf,
             encodings: Default::default(),
             streams: Default::default(),
+            direct_steps: Default::default(),
             coding_alone: Mutex::default(),
         })
     }

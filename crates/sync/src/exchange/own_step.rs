@@ -78,10 +78,14 @@ impl OwnWork {
         self.commits.iter().take(MOST_OWN_COMMITS).map(|&id| Second::Commits(id).id())
     }
 
+    /// Whether a step that draws on these commits could beat a route of so many `bytes`, which takes that [`time`](Route::time).
+    pub fn is_much_of(&self, bytes: u64, time: u64) -> bool {
+        budget_against(time).is_some_and(|budget| bytes.saturating_sub(self.bytes) < budget)
+    }
+
     /// On a depot: the newest of the commits that `route` would send back, if that is worth avoiding.
     pub fn to_draw_on(&self, session: &Session, route: &Route) -> Result<Option<CommitId>> {
-        let is_much =
-            budget_against(route.bytes).is_some_and(|budget| route.bytes.saturating_sub(self.bytes) < budget);
+        let is_much = self.is_much_of(route.bytes, route.time);
         let Some((start, last)) = route.start().zip(route.steps.last()).filter(|_| is_much) else {
             return Ok(None);
         };

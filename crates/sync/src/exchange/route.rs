@@ -1,4 +1,6 @@
-//! The cheapest way along stored steps, from any mainline that a van holds to the head.
+//! The quickest way along stored steps, from any mainline that a van holds to the head.
+//!
+//! A van's neighbours take the usual steps too, so those come over all of its links. A direct step comes over one.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,6 +10,7 @@ use larch_core::replica::steps::stored::StoredSteps;
 use larch_core::replica::{current, retained};
 use larch_history::MainlineId;
 use larch_store::Session;
+use larch_transfer::Parcel;
 use larch_tree::Hash;
 use larch_trust::Roster;
 
@@ -41,18 +44,22 @@ pub struct Holdings {
     pub room: Option<Room>,
     /// The names of steps that it could not apply. After any, it is given only plain ones.
     pub failed: Vec<Hash>,
-    /// Whether no other van is linked to it, so that it loses nothing by a step that only its depot has.
-    pub is_alone: bool,
+    /// How many other vans it trades pieces with.
+    pub neighbours: u8,
 }
 
 /// Steps that join up.
 #[derive(Clone)]
 pub struct Route {
     start: MainlineId,
+    /// The `bytes` and the `time` as far as the end of each step.
+    costs: Vec<(u64, u64)>,
     pub allowed: Steps,
     pub steps: Vec<Step>,
     /// What is left to download.
     pub bytes: u64,
+    /// How long that takes, as the bytes that one link carries meanwhile.
+    pub time: u64,
     /// Whether the van has room for every step, however its edits lie.
     pub surely_fits: bool,
     /// Whether a direct step is worth making for the sake of the van's disk alone.
@@ -77,6 +84,12 @@ impl Route {
         self.steps
     }
 
+    /// The same route, as far as the end of the step at `last`.
+    pub fn as_far_as(&self, last: usize) -> Route {
+        let (steps, costs) = (self.steps[..=last].to_vec(), self.costs[..=last].to_vec());
+        Route { bytes: costs[last].0, time: costs[last].1, steps, costs, ..self.clone() }
+    }
+
     pub fn edits(&self) -> u64 {
         self.steps.iter().map(|step| step.claim.edits).fold(0, u64::saturating_add)
     }
@@ -95,6 +108,11 @@ impl Holdings {
     pub fn at(start: MainlineId) -> Holdings {
         Holdings { starts: vec![start], ..Holdings::default() }
     }
+}
+
+/// How long so many bytes of the usual steps take, in the units of [`Route::time`].
+pub fn shared_time(bytes: u64, neighbours: u8) -> u64 {
+    bytes.div_ceil(1 + u64::from(neighbours))
 }
 
 impl Exchange {
@@ -120,7 +138,7 @@ impl Exchange {
         allowed: Steps,
     ) -> Result<Option<Route>> {
         let (roster, mut stored) = (self.replica.roster(session)?, StoredSteps::read(session, &self.shelf)?);
-        let found = Exchange::search((&mut stored, &roster), (holdings, None), to, allowed)?;
+        let found = self.search((&mut stored, &roster), (holdings, None), to, allowed)?;
         if found
             .as_ref()
             .is_some_and(|route| route.surely_fits && holdings.starts.first() == Some(&route.start))
@@ -133,13 +151,14 @@ impl Exchange {
             .commits_of_any(&holdings.starts, fewest.map_or(holdings.commits, |step| step.claim.commits))?
         {
             None => Ok(found),
-            commits => Exchange::search((&mut stored, &roster), (holdings, commits), to, allowed),
+            commits => self.search((&mut stored, &roster), (holdings, commits), to, allowed),
         }
     }
 
     /// Dijkstra's search, from all the starts at once. Of equal routes, the one from the newest start wins.
-    /// Room comes before bytes: if every route has a step that may not fit, the one that lacks the least wins.
+    /// Room comes before time: if every route has a step that may not fit, the one that lacks the least wins.
     fn search(
+        &self,
         (stored, roster): (&mut StoredSteps, &Roster),
         (holdings, commits_at_start): (&Holdings, Option<u64>),
         to: MainlineId,
@@ -149,8 +168,16 @@ impl Exchange {
         let starts = holdings.starts.iter().enumerate();
         let mut waiting: BTreeMap<_, Option<(MainlineId, Step)>> =
             starts.map(|(rank, &id)| ((0u64, 0u64, rank, id), None)).collect();
+        let cost_of = |parcel: Parcel| {
+            let arrived = holdings.arrived.get(&parcel.id).copied().unwrap_or(0);
+            let bytes = parcel.bytes.saturating_sub(arrived).saturating_add(STEP_OVERHEAD);
+            (
+                bytes,
+                if self.direct_steps.has(parcel) { bytes } else { shared_time(bytes, holdings.neighbours) },
+            )
+        };
         let mut reached_by = BTreeMap::new();
-        while let Some(((lack, bytes, rank, at), last)) = waiting.pop_first() {
+        while let Some(((lack, time, rank, at), last)) = waiting.pop_first() {
             if reached_by.contains_key(&at) {
                 continue;
             }
@@ -160,13 +187,21 @@ impl Exchange {
                 let mut steps = way_back().map(|(_, step)| step).collect_vec();
                 steps.reverse();
                 let is_spared = |room: Room| room.is_spared_by_joining(steps.iter().map(|step| &step.claim));
+                let each = steps.iter().filter_map(|step| step.claim.parcel).map(cost_of);
+                let costs = each.scan((0u64, 0u64), |sum, (bytes, time)| {
+                    *sum = (sum.0.saturating_add(bytes), sum.1.saturating_add(time));
+                    Some(*sum)
+                });
+                let costs = costs.collect_vec();
                 return Ok(Some(Route {
-                    wears_the_disk: holdings.is_alone && holdings.room.is_some_and(is_spared),
+                    wears_the_disk: holdings.neighbours == 0 && holdings.room.is_some_and(is_spared),
                     start: holdings.starts[rank],
                     allowed,
                     is_old: steps.first().is_some_and(|step| stored.may_be_bound(step)),
                     steps,
-                    bytes,
+                    bytes: costs.last().map_or(0, |(bytes, _)| *bytes),
+                    time,
+                    costs,
                     surely_fits: lack == 0,
                 }));
             }
@@ -182,13 +217,11 @@ impl Exchange {
             let commits = last.map(|(_, step)| step.claim.commits).or(commits_at_start);
             for step in stored.from(at, commits)?.into_iter().filter(is_open) {
                 if let Some(parcel) = step.claim.parcel {
-                    let arrived = holdings.arrived.get(&parcel.id).copied();
-                    let left = parcel.bytes.saturating_sub(arrived.unwrap_or(0));
                     // A step that has begun has some of its room already.
-                    let room = holdings.room.filter(|_| arrived.is_none());
+                    let room = holdings.room.filter(|_| !holdings.arrived.contains_key(&parcel.id));
                     let lack = lack.max(room.map_or(0, |room| room.lack_for(&step.claim)));
                     waiting.insert(
-                        (lack, bytes.saturating_add(left + STEP_OVERHEAD), rank, step.claim.to),
+                        (lack, time.saturating_add(cost_of(parcel).1), rank, step.claim.to),
                         Some((at, step)),
                     );
                 }

@@ -55,14 +55,14 @@ fn a_lone_van_with_room_gets_one_step_that_saves_it_few_bytes() {
     for first in 0..NIGHTS {
         night(Vec::from_iter((first..6000).step_by(20).map(|n| Edit::put(key(n), noise(n + 6000, 40)))));
     }
-    let steps_for = |is_alone, free| {
+    let steps_for = |neighbours, free| {
         let holdings =
-            Holdings { is_alone, room: Some(Room { free, stored: 1 << 20 }), ..Holdings::at(start) };
+            Holdings { neighbours, room: Some(Room { free, stored: 1 << 20 }), ..Holdings::at(start) };
         let stored = exchange.stored_route(&holdings).unwrap();
-        exchange.add_direct_step(Base::Retained(start), None, stored.as_ref()).unwrap().unwrap();
+        exchange.add_direct_step(Base::Retained(start), None, stored.as_ref(), neighbours).unwrap().unwrap();
         exchange.stored_route(&holdings).unwrap().unwrap().steps.len()
     };
-    assert_eq!(steps_for(false, 1 << 30), NIGHTS, "its neighbours can share the stored steps");
-    assert_eq!(steps_for(true, 1 << 20), NIGHTS, "one step might not fit");
-    assert_eq!(steps_for(true, 1 << 30), 1);
+    assert_eq!(steps_for(2, 1 << 30), NIGHTS, "its neighbours can share the stored steps");
+    assert_eq!(steps_for(0, 1 << 20), NIGHTS, "one step might not fit");
+    assert_eq!(steps_for(0, 1 << 30), 1);
 }

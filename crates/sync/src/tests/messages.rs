@@ -167,7 +167,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         (
             "request route with what has arrived",
             encode(&Request::Route {
-                is_alone: false,
+                neighbours: 0,
                 from: vec![from],
                 arrived: vec![(parcel.id, 300)],
                 own_work,
@@ -211,7 +211,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         (
             "request route",
             encode(&Request::Route {
-                is_alone: false,
+                neighbours: 0,
                 from: vec![from, to],
                 arrived: Vec::new(),
                 own_work: None,

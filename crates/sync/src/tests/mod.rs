@@ -17,6 +17,7 @@ mod a_stream_is_only_a_head_start;
 mod a_sync_ends_whatever_else_goes_on;
 mod a_trickle_is_taken_in_few_steps;
 mod a_van_seals_only_what_peers_accept;
+mod a_van_that_changes_depot_keeps_its_links;
 mod a_van_that_was_long_away_writes_once;
 mod ageing;
 mod any_depot_takes_a_devices_work;

@@ -51,7 +51,7 @@ fn requests() -> Vec<Request> {
         filled!(Join { secret, protocol, old }),
         filled!(Commit { id, whole, again, as_trees, was_cut }),
         filled!(DecodedCommit { id }),
-        filled!(Route { from, arrived, own_work, room, failed, is_alone }),
+        filled!(Route { from, arrived, own_work, room, failed, neighbours }),
         filled!(Plan { from }),
         filled!(Roots { is_for_ledger }),
         Settle,

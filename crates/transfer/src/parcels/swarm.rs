@@ -101,6 +101,11 @@ impl Swarm {
         self.0.plan.lock().progress()
     }
 
+    /// Whether other vans are taken to add speed.
+    pub fn trades(&self) -> bool {
+        self.0.plan.lock().trades()
+    }
+
     /// Waits until the pieces that had arrived for dropped fetches are on the shelf. Call it before a runtime ends.
     pub async fn put_away(&self) {
         while self.step(Plan::is_putting_away) {
@@ -253,6 +258,11 @@ impl Fetch {
     /// How many of the parcel's first bytes are on the shelf, checked. It is 0 once the fetch has ended.
     pub fn arrived(&self) -> u64 {
         self.swarm.0.plan.lock().arrived(self.parcel)
+    }
+
+    /// Whether every peer has had time to say what it holds of the parcel, and none that delivers has all the rest.
+    pub fn has_no_source(&self) -> bool {
+        self.swarm.0.plan.lock().has_no_source(self.parcel)
     }
 }
 

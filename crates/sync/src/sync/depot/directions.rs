@@ -27,6 +27,8 @@ use crate::{Error, Result, Role, tables};
 /// Direct steps that a depot builds at once.
 const AT_ONCE: usize = 8;
 const LONGEST_RUSH: Duration = Duration::from_secs(90);
+/// Bytes a second.
+const THIN_LINK: f64 = 250_000.0;
 const MOST_REMEMBERED: usize = 4096;
 
 /// A van's version that a direct step might start from.
@@ -46,7 +48,7 @@ pub struct Attempts {
 #[derive(Clone, Copy)]
 struct Attempt {
     head: Option<MainlineId>,
-    /// The bytes of the stored route that it was weighed against, or why it could not be.
+    /// The time of the stored route that it was weighed against, or why it could not be.
     outcome: Result<u64, NoDelta>,
     /// A commit of the start that mainline lacked. Until that comes, the ledger is not worth fetching again.
     awaited: Option<CommitId>,
@@ -58,7 +60,7 @@ impl Attempt {
         match (self.outcome, stored) {
             // A few more bytes may take back what the van had no room for.
             (Ok(_), Some(route)) if !route.surely_fits => self.head == head,
-            (Ok(bytes), Some(route)) => route.bytes <= bytes.saturating_add(bytes / 4),
+            (Ok(time), Some(route)) => route.time <= time.saturating_add(time / 4),
             (Ok(_), None) => false,
             (Err(_), _) => self.head == head,
         }
@@ -79,6 +81,13 @@ impl Attempts {
     }
 }
 
+/// A van's links stand idle while it waits. So one with neighbours waits for a mere shortcut no longer than its route would take.
+fn patience(holdings: &Holdings, start: Start, stored: Option<&Route>) -> Duration {
+    let (Start::Retained(id) | Start::Unknown(id)) = start;
+    let route = stored.filter(|route| holdings.neighbours > 0 && route.start() == Some(id));
+    route.map_or(Duration::MAX, |route| Duration::from_secs_f64(route.time as f64 / THIN_LINK))
+}
+
 impl Depot {
     pub(in crate::sync) async fn directions(
         &self,
@@ -89,7 +98,9 @@ impl Depot {
         let mut stored = self.stored_route_for(&holdings).await?;
         let own = self.own_commit_on(stored.clone(), &holdings).await?;
         for start in self.direct_starts(van, &holdings, stored.as_ref(), own.is_some()).await? {
-            match self.try_direct(van, &holdings, start, own, stored.as_ref()).await {
+            let trying = self.try_direct(van, &holdings, start, own, stored.as_ref());
+            let Ok(tried) = timeout(patience(&holdings, start, stored.as_ref()), trying).await else { break };
+            match tried {
                 Ok(outcome) => why_none = why_none.max(outcome.err().unwrap_or(why_none)),
                 // A repair will mend this, and the van then gets its delta.
                 Err(error)
@@ -147,7 +158,7 @@ impl Depot {
         stored: Option<&Route>,
         has_own_work: bool,
     ) -> Result<Vec<Start>> {
-        if stored.is_some_and(|route| budget_against(route.bytes).is_none()) {
+        if stored.is_some_and(|route| budget_against(route.time).is_none()) {
             return Ok(Vec::new());
         }
         let own = self.mainline_of(van, holdings);
@@ -220,7 +231,7 @@ impl Depot {
             Some(_) => it.steps.iter().any(|step| step.claim.draws_on(name)),
             None => it.start() == Some(id) && (is_only_way || it.steps.len() == 1),
         });
-        let bytes = stored.as_ref().map_or(0, |route| route.bytes);
+        let (time, neighbours) = (stored.as_ref().map_or(0, |route| route.time), holdings.neighbours);
         if let Some(earlier) = attempt.filter(|it| it.stands_for(head, stored.as_ref())) {
             return Ok(earlier.outcome);
         }
@@ -231,10 +242,10 @@ impl Depot {
         } else {
             builders.acquire_owned().await.ok()
         };
-        let Some(turn) = turn.filter(|_| !is_built) else { return Ok(Ok(bytes)) };
+        let Some(turn) = turn.filter(|_| !is_built) else { return Ok(Ok(time)) };
         // The job keeps the lock, since it carries on if the van hangs up.
         self.work(move |node| {
-            let outcome = node.add_direct_step(base, own, stored.as_ref())?.map(|()| bytes);
+            let outcome = node.add_direct_step(base, own, stored.as_ref(), neighbours)?.map(|()| time);
             let awaited = match (base, outcome) {
                 (Base::Rebuilt(_, ledger), Err(NoDelta::LacksCommits)) => {
                     let session = node.replica.session()?;

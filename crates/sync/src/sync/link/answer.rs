@@ -64,13 +64,13 @@ impl Node {
             Request::Safekeep { id, around } => {
                 encode(&self.package_for_safekeeping(peer, id, around).await?)
             }
-            Request::Route { from, arrived, own_work, room, mut failed, is_alone } => {
+            Request::Route { from, arrived, own_work, room, mut failed, neighbours } => {
                 let starts = from.into_iter().take(MOST_HOLDINGS).collect();
                 let arrived = arrived.into_iter().take(MOST_HOLDINGS).collect();
                 failed.truncate(MOST_HOLDINGS);
                 let commits = peer.state().head.map_or(0, |head| head.claim.commits);
                 let holdings =
-                    Arc::new(Holdings { starts, commits, arrived, own_work, room, failed, is_alone });
+                    Arc::new(Holdings { starts, commits, arrived, own_work, room, failed, neighbours });
                 encode(&match self.acting() {
                     Acting::Van(van) => {
                         Directions::along(van.stored_route_for(&holdings).await?, &holdings, NoDelta::NoDepot)

@@ -231,7 +231,7 @@ tagged! {
         /// `failed` names the steps that it could not apply.
         3 => Route {
             1 => from: Vec<MainlineId>, 2 => arrived: Vec<(Hash, u64)>, 3 => own_work: Option<OwnWork>,
-            50 => room: Option<Room>, 51 => failed: Vec<Hash>, 340 => is_alone: bool
+            50 => room: Option<Room>, 51 => failed: Vec<Hash>, 340 => neighbours: u8
         },
         /// Answer: `Option<Vec<PlanStep>>`, how a depot went on from that mainline.
         4 => Plan { 1 => from: MainlineId },

@@ -8,6 +8,7 @@ use tokio::time::{Instant, timeout};
 use crate::exchange::apply::Outcome;
 use crate::exchange::step::Step;
 use crate::sync::Event;
+use crate::sync::link::peer::PeerState;
 use crate::sync::van::follow::Follower;
 use crate::{Error, Result};
 
@@ -18,6 +19,8 @@ pub enum Ended {
     Applied,
     /// A later mainline came meanwhile, by a bundle or through another process.
     Outrun,
+    /// The peer that offered the step is gone, nobody has the rest, and a depot has got further another way.
+    Orphaned,
 }
 
 impl Follower {
@@ -26,6 +29,7 @@ impl Follower {
         step: Step,
         parcel: Parcel,
         mut fetch: Fetch,
+        holder: &str,
         outrun_past: u64,
     ) -> Result<Ended> {
         let (mut looked_at, mut reported, mut pause) = (0, Instant::now(), LOOK_EVERY);
@@ -36,6 +40,10 @@ impl Follower {
                 tracing::debug!(to = ?step.claim.to, "mainline has passed a step, so its download is given up");
                 self.write(|node| node.forget_partial_step()).await?;
                 return Ok(Ended::Outrun);
+            }
+            if self.has_other_guide(holder) && fetch.has_no_source() {
+                tracing::debug!(to = ?step.claim.to, holder, "a step has lost its holder, so the way is asked again");
+                return Ok(Ended::Orphaned);
             }
             if reported.elapsed() >= REPORT_EVERY {
                 let (done, total) = self.swarm.progress();
@@ -58,6 +66,15 @@ impl Follower {
         }
         while self.apply_run(step, parcel, parcel.bytes).await? != Outcome::Finished {}
         Ok(Ended::Applied)
+    }
+
+    /// Whether `holder` no longer serves this van, and a depot that does has a mainline for it.
+    fn has_other_guide(&self, holder: &str) -> bool {
+        let (view, peers) = (self.view(), self.peers());
+        let is_ahead =
+            |state: &PeerState| state.commits() > view.commits && !view.reached.contains(&state.mainline());
+        !peers.iter().any(|peer| peer.name() == holder && peer.state().counts())
+            && self.depots().iter().any(|depot| is_ahead(&depot.state()))
     }
 
     async fn apply_run(&self, step: Step, parcel: Parcel, arrived: u64) -> Result<Outcome> {

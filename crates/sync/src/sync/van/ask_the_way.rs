@@ -4,7 +4,7 @@ use itertools::Itertools;
 use larch_history::MainlineId;
 
 use crate::exchange::no_delta::NoDelta;
-use crate::exchange::route::{STEPS_IN_A_PAGE, edits_beyond, likeliest_starts, newest_first};
+use crate::exchange::route::{STEPS_IN_A_PAGE, edits_beyond, newest_first, shared_time};
 use crate::exchange::step::Step;
 use crate::sync::link::directions::Directions;
 use crate::sync::link::message::{Request, ask};
@@ -49,8 +49,13 @@ impl Follower {
         };
         let announced = peer.state().announced_route(start);
         let is_safe = |step: &Step| room.lack_for(&step.claim) == 0 && !setbacks.has_failed(&step.claim);
-        if let Some(steps) =
-            announced.filter(|it| own_work.is_none() && are_open(it) && it.iter().all(is_safe))
+        let neighbours = self.trading_neighbours();
+        let is_own_work = |steps: &[Step]| {
+            let bytes =
+                steps.iter().filter_map(|it| it.claim.parcel).map(|it| it.bytes).fold(0, u64::saturating_add);
+            own_work.as_ref().is_some_and(|work| work.is_much_of(bytes, shared_time(bytes, neighbours)))
+        };
+        if let Some(steps) = announced.filter(|it| !is_own_work(it) && are_open(it) && it.iter().all(is_safe))
         {
             return Ok(Way::Steps(steps));
         }
@@ -58,32 +63,14 @@ impl Follower {
         let listing = self.work(move |node| -> Result<_> {
             let session = node.replica.session()?;
             let arrived = if last.is_none() { node.unapplied_downloads(&session)? } else { Vec::new() };
-            Ok((newest_first(&session)?, likeliest_starts(&session)?, arrived))
+            Ok((newest_first(&session)?, arrived))
         });
-        let (held, likeliest, arrived) = listing.await?;
-        let starts = last.into_iter().chain(held).chain(likeliest.clone()).unique_by(|id| id.0).collect_vec();
-        let is_alone = self.peers().iter().all(|peer| peer.state().distance.is_none());
-        let ask_from = async |from| {
-            let request = Request::Route {
-                from,
-                arrived: arrived.clone(),
-                own_work: own_work.clone(),
-                room: Some(room),
-                failed: setbacks.failed.clone(),
-                is_alone,
-            };
-            ask::<Directions>(&peer.caller, &request).await
-        };
-        // A few starts nearly always serve, so the rest are listed only if they do not.
-        let few =
-            starts.iter().copied().filter(|id| *id == starts[0] || likeliest.contains(id)).collect_vec();
-        let has_more = few.len() < starts.len();
-        let mut directions = ask_from(few).await?;
+        let (held, arrived) = listing.await?;
+        let starts = last.into_iter().chain(held).unique_by(|id| id.0).collect_vec();
+        let (from, failed) = (starts.clone(), setbacks.failed.clone());
+        let request = Request::Route { from, arrived, own_work, room: Some(room), failed, neighbours };
+        let directions: Directions = ask(&peer.caller, &request).await?;
         let is_from_here = |step: &Step| [start, view.mainline].iter().any(|id| step.claim.starts_at(*id));
-        let is_detour = directions.steps.len() > 1 && !is_from_here(&directions.steps[0]);
-        if has_more && (directions.steps.is_empty() || is_detour) {
-            directions = ask_from(starts.clone()).await?;
-        }
         let may_fork =
             directions.reason() == NoDelta::LacksCommits || !peer.is_depot() && !self.depots().is_empty();
         let steps = match directions.into_steps() {
@@ -107,6 +94,11 @@ impl Follower {
         let roster = self.view().roster.clone();
         let is_trusted = steps.iter().all(|step| step.check(&roster).is_ok());
         Ok(if is_trusted { Way::Steps(steps) } else { Way::None(NoDelta::NothingShared) })
+    }
+
+    fn trading_neighbours(&self) -> u8 {
+        let vans = self.peers().iter().filter(|peer| peer.state().distance.is_some()).count();
+        if self.swarm.trades() { u8::try_from(vans).unwrap_or(u8::MAX) } else { 0 }
     }
 
     /// How much this van must have sent for a step that draws on its commits to be worth asking for. No other van can

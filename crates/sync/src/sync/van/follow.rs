@@ -175,9 +175,9 @@ impl Follower {
             {
                 room = self.room().await?;
             }
-            match self.download_and_apply(step, parcel, fetch, outrun_past).await {
+            match self.download_and_apply(step, parcel, fetch, &source, outrun_past).await {
                 Ok(Ended::Applied) => {}
-                Ok(Ended::Outrun) => return Ok(None),
+                Ok(Ended::Outrun | Ended::Orphaned) => return Ok(None),
                 Err(error) => return Ok(Some((error, Tried::Step(step.claim), room, source))),
             }
             reached = Some(step.claim.to);

@@ -110,19 +110,40 @@ impl Van {
             let is_disowned = self
                 .until(None, |view| (!view.is_published() && tried_at != Some(view.sequence)).then_some(()));
             let is_due = async {
-                _ = timeout(STRANDED_AFTER, is_disowned).await;
-                self.until(None, stranded_on).await
+                if timeout(STRANDED_AFTER, is_disowned).await.is_err() {
+                    // The steps in hand may yet lead to a mainline with these commits. A download that stalls ends.
+                    self.until(None, |_| (!self.follower().has_steps()).then_some(())).await;
+                }
+                self.until(None, stranded_on).await;
+                self.is_mainline_upstream().await
             };
-            tokio::select! { biased;
+            let is_upstream = tokio::select! { biased;
                 () = freed() => return Ok(()),
-                _ = is_due => {}
-            }
+                is_upstream = is_due => is_upstream,
+            };
             tried_at = Some(self.view().sequence);
-            if self.write_branch(|node, turn| node.commit_on_mainline(turn)).await? {
+            if !is_upstream && self.write_branch(|node, turn| node.commit_on_mainline(turn)).await? {
                 freed().await;
                 return Ok(());
             }
         }
+    }
+
+    /// Whether a peer on the way to the depots shows, when asked, that it has every commit of this van's mainline.
+    async fn is_mainline_upstream(&self) -> bool {
+        let has_all = async |peer: &Peer| {
+            let (sessions, theirs) = self.published_ledger(peer).await?;
+            self.work(move |_| {
+                theirs.covers(&sessions[sessions.len() - 1], current(&sessions[0])?.mainline.ledger)
+            })
+            .await
+        };
+        for peer in self.upstream().into_iter().filter(|peer| peer.state().commits() >= self.view().commits) {
+            if matches!(timeout(STRANDED_AFTER, has_all(&peer)).await, Ok(Ok(true))) {
+                return true;
+            }
+        }
+        false
     }
 
     /// The same in a one-off sync, which goes by the age of the mainline only if the peer may just be behind.

@@ -1,5 +1,6 @@
 //! Who has which pieces. A replica hears only of the parcels that it watches.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::peer::Peer;
+use super::want::Want;
 use super::{PeerId, Plan, Turn};
 use crate::parcels::Parcel;
 use crate::parcels::message::{MAX_RUNS, Notice};
@@ -18,6 +20,8 @@ const FEW_VANS: usize = 8;
 
 /// A holder that lacks its parcel may be about to write it, which it would tell nobody.
 const ASK_HOLDER_AGAIN: Duration = Duration::from_secs(2);
+/// A peer that has none of a parcel says nothing. One that has some says so within so many round trips and this time.
+const ANSWER_WITHIN: (u32, Duration) = (2, Duration::from_millis(500));
 
 impl Plan {
     /// Registers a peer's interest in a parcel.
@@ -83,14 +87,27 @@ impl Plan {
         }
     }
 
+    pub fn has_no_source(&self, parcel: Parcel) -> bool {
+        let Some(want) = self.turns.get(&parcel).and_then(|turn| self.wants.get(turn)) else { return false };
+        let has_had_time = |(id, peer): (&PeerId, &Peer)| {
+            let time = peer.caller.round_trip() * ANSWER_WITHIN.0 + ANSWER_WITHIN.1;
+            peer.name.is_none()
+                || want.offers.contains_key(id)
+                || want.watched.get(id).is_some_and(|at| at.elapsed() >= time)
+        };
+        !want.settling
+            && !want.open.is_empty()
+            && is_stranded(want, &self.peers)
+            && self.peers.iter().all(has_had_time)
+    }
+
     /// Watches the parcels that come next at peers that could speed them up, and stranded ones everywhere.
     pub(super) fn look_for_sources(&mut self) {
         let are_few = self.peers.values().filter(|peer| peer.is_van()).count() <= FEW_VANS;
         let trades = |van: &Peer| self.relaying.is_likely() && (are_few || van.share.is_some());
         let (mut ahead, horizon) = (0, u64::from(self.horizon()));
         for (&turn, want) in self.wants.iter_mut().filter(|(_, want)| !want.settling) {
-            let mut sources = want.offers.iter().filter_map(|(id, offer)| Some((self.peers.get(id)?, offer)));
-            let stranded = !sources.any(|(peer, offer)| !peer.is_benched() && want.open.is_subset(offer));
+            let stranded = is_stranded(want, &self.peers);
             let soon = ahead < 2 * horizon && want.is_worth_trading();
             if !stranded {
                 ahead += want.missing();
@@ -109,6 +126,12 @@ impl Plan {
             }
         }
     }
+}
+
+/// Whether no one peer that delivers has all the open pieces.
+fn is_stranded(want: &Want, peers: &BTreeMap<PeerId, Peer>) -> bool {
+    let mut sources = want.offers.iter().filter_map(|(id, offer)| Some((peers.get(id)?, offer)));
+    !sources.any(|(peer, offer)| !peer.is_benched() && want.open.is_subset(offer))
 }
 
 fn haves(label: u64, pieces: &RoaringBitmap) -> impl Iterator<Item = Notice> {

@@ -197,6 +197,10 @@ impl Plan {
         self.peers.get_mut(&id).map(|peer| &mut peer.pushed)
     }
 
+    pub fn trades(&self) -> bool {
+        self.relaying.verdict().is_none()
+    }
+
     /// Bytes held and bytes wanted.
     pub fn progress(&self) -> (u64, u64) {
         let done = (self.finished_bytes, self.finished_bytes);
