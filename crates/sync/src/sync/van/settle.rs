@@ -7,6 +7,7 @@ use crate::sync::link::message::Settled;
 use crate::sync::link::peer::Peer;
 use crate::sync::van::Van;
 use crate::sync::van::follow::Follower;
+use crate::sync::view::View;
 use crate::{Error, Result};
 
 impl Van {
@@ -48,19 +49,23 @@ impl Van {
         if !is_at_depot {
             return Ok(0);
         }
-        if !is_cloned {
+        let stuck = if is_cloned {
+            self.count_stuck_at(peer, &offered).await?
+        } else {
             let listing = self.write(|node| {
                 let (session, mut batch) = (node.replica.session()?, Batch::default());
                 let ledger = current(&session)?.mainline.ledger;
                 node.replica.holdings().await_first_copies(&session, &mut batch, ledger)?;
                 commit_if_any(&session, batch)
             });
-            listing.await?;
-        }
+            listing.await.map(|()| 0)?
+        };
+        // Last, since a step may have arrived during any of the questions above.
         self.take_for_safekeeping(peer, &mut Default::default()).await?;
-        if !is_cloned {
-            return Ok(0);
-        }
+        Ok(stuck)
+    }
+
+    async fn count_stuck_at(&self, peer: &Peer, offered: &View) -> Result<usize> {
         let own = self.work(|node| OwnWork::read(&node.replica, &node.replica.session()?)).await?;
         let waiting = own.commits.into_keys().filter(|id| offered.inbox.contains_key(id));
         match self.count_unmerged_at(peer, waiting.collect()).await? {
