@@ -42,6 +42,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [What an edit costs a van](cost-of-an-edit.md)
 - [When to relay](when-to-relay.md)
 - [Weighing a route by time](routes-by-time.md)
+- [Filling three links at the start](filling-three-links.md)
 - [Why far links stayed half empty](far-links.md)
 
 ## Review

@@ -36,6 +36,13 @@ async fn stalls_after_lost_packets_are_not_blamed_on_relays() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn neighbours_have_enough_for_each_other_from_the_first_seconds() {
+    let night = Night { vans: 9, round_trip_ms: 200, loss: 0.005, ..Night::USUAL }.run().await;
+    // The bytes need 53.6 s.
+    assert!(night.seconds.iter().all(|&it| it < 56.5) && night.early_use > 0.88, "{night:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_van_that_was_cut_off_holds_up_only_its_neighbours() {
     let night = Night { vans: 8, bytes: 60 * MB, outage: Duration::from_secs(30), ..Night::USUAL };
     let Outcome { seconds, download, .. } = night.run().await;

@@ -8,7 +8,7 @@ use larch_store::{Access, Disk, MemoryDisk};
 use tokio::time::{Instant, sleep};
 
 use crate::rig::night::{Links, Night};
-use crate::rig::wire::Way;
+use crate::rig::wire::{Channel, Way};
 use crate::rig::{MB, Replica};
 
 const LOSSY: Night = Night { vans: 6, bytes: 20 * MB, round_trip_ms: 600, loss: 0.01, ..Night::USUAL };
@@ -109,4 +109,24 @@ async fn one_unlucky_trial_does_not_cost_a_long_night_its_neighbours() {
     tokio::join!(van.swarm.fetch(parcel, "depot"), slowing).0.unwrap();
     // Both links need 187 s, and the depot's alone 280.
     assert!(start.elapsed().as_secs() < 196, "{:?}", start.elapsed());
+}
+
+/// As on a van that is short of processor: for a while all its links together carry half of what one can.
+#[tokio::test(start_paused = true)]
+async fn a_trial_in_which_every_link_was_slow_does_not_stand() {
+    let (depot, neighbour, van) = (Replica::new("depot"), Replica::new("van-2"), Replica::new("van-1"));
+    let (parcel, _) = (depot.put(30 * MB, 1), neighbour.put(30 * MB, 1));
+    let processor = Channel::new(1.0);
+    for peer in [&depot, &neighbour] {
+        let down = Way { channels: vec![Channel::new(2.0), processor.clone()], ..Way::new(2.0, 50) };
+        van.dial(peer, Way::new(2.0, 50), down).await;
+    }
+    let start = Instant::now();
+    let recovering = async {
+        sleep(Duration::from_secs(40)).await;
+        processor.set_rate(100.0);
+    };
+    tokio::join!(van.swarm.fetch(parcel, "depot"), recovering).0.unwrap();
+    // Both links then need until 90 s, and the depot's alone until 140.
+    assert!(start.elapsed().as_secs() < 100, "{:?}", start.elapsed());
 }

@@ -167,21 +167,26 @@ impl Plan {
         let Some(peer) = self.peers.get(&id) else { return };
         if !peer.is_depot {
             self.relayed += bytes as u64;
-        } else if peer.is_sending() && peer.caller.traffic().received > PIECE as u64 {
-            // A second depot may share the first one's link.
-            let from_depot = self.peers.values().filter(|it| it.is_depot).map(|it| it.caller.arrived()).sum();
-            let missing = (self.missing() * PIECE) as u64;
-            let reading = Reading { at: Instant::now(), from_depot, from_vans: self.relayed, missing };
-            let was_on = self.relaying.is_on();
-            self.relaying.observe(reading, peer.caller.round_trip());
-            if was_on && !self.relaying.is_on() {
-                self.peers
-                    .values()
-                    .filter(|it| it.is_van())
-                    .for_each(|van| van.caller.withdraw_calls(PIECES));
+            return;
+        }
+        self.from_depots += bytes as u64;
+        if !peer.is_sending() {
+            return self.relaying.interrupt();
+        }
+        let (from_depot, from_vans, missing) =
+            (self.from_depots, self.relayed, (self.missing() * PIECE) as u64);
+        let was_on = self.relaying.is_on();
+        self.relaying.observe(
+            Reading { at: Instant::now(), from_depot, from_vans, missing },
+            peer.caller.round_trip(),
+        );
+        let vans = self.peers.iter().filter(|(_, peer)| peer.is_van());
+        match (was_on, self.relaying.is_on()) {
+            (true, false) => vans.for_each(|(_, van)| van.caller.withdraw_calls(PIECES)),
+            (false, true) => {
+                Vec::from_iter(vans.map(|(id, _)| *id)).into_iter().for_each(|id| self.ask_more(id))
             }
-        } else {
-            self.relaying.interrupt();
+            _ => {}
         }
     }
 }

@@ -13,26 +13,35 @@ use super::peer::{Ask, Peer};
 use super::want::Want;
 use super::{Job, PeerId, Plan, Turn};
 use crate::parcels::PIECE;
-use crate::parcels::pace::{crawls_beside, window};
+use crate::parcels::pace::crawls_beside;
 
-/// The horizon in windows, and its least and greatest number of pieces.
-const HORIZON_WINDOWS: usize = 24;
-const HORIZON: (usize, usize) = (96, 640);
-/// Towards the end it shrinks to half of the greatest, so that little is left to apply after the last piece.
+/// The least and the greatest horizon, in pieces.
+const HORIZON: (usize, usize) = (320, 640);
+/// It shrinks towards the end, so that little is left to apply after the last piece.
 const HORIZONS_IN_THE_REST: usize = 3;
+/// A van's two neighbours have many of the same pieces in their shares. While all go in order, they have barely enough for
+/// it, and every stall leaves a link idle. So for so many bytes of a download each takes its share in an order of its
+/// own, which gives them a stock that lasts.
+const STOCKING: u64 = 320 * PIECE as u64;
 
 /// Lower is asked for sooner. Ties go to the earlier piece.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Preference {
     /// The manifest, and what is on its way already.
     First,
-    /// Ours to take from this peer.
-    Own,
+    /// Ours to take from this peer, by our score while the van is [stocking](STOCKING).
+    Own(Reverse<u64>),
     /// This many pairs of neighbours have a better claim. The earliest has the furthest to come by way of vans, since
     /// none has it yet, and so does the most good here.
     Neighbours(usize),
     /// A van has it, and is asked from the front.
     Relayed(Reverse<(Turn, u32)>),
+}
+
+/// How neighbours divide the pieces.
+struct Shares {
+    salts: Vec<u64>,
+    is_stocking: bool,
 }
 
 /// The pieces of data that a depot is not asked for.
@@ -47,11 +56,9 @@ impl Plan {
     /// to travel a few hops, and no more, because a parcel can be held up by that many pieces of later ones.
     /// In a yard it grows with the number of vans, so that each has as many pieces of its own within it.
     pub(super) fn horizon(&self) -> u32 {
-        let depots = self.peers.values().filter(|peer| peer.is_depot);
-        let window = depots.map(|depot| window(&depot.caller, 0, usize::MAX)).max().unwrap_or(0);
-        let furthest = (self.missing() / HORIZONS_IN_THE_REST).clamp(HORIZON.1 / 2, HORIZON.1);
+        let reach = (self.missing() / HORIZONS_IN_THE_REST).clamp(HORIZON.0, HORIZON.1);
         let sharers = 1 + self.peers.values().filter(|peer| peer.share.is_some()).count();
-        ((window / PIECE * HORIZON_WINDOWS).clamp(HORIZON.0, furthest) * sharers.max(3) / 3) as u32
+        (reach * sharers.max(3) / 3) as u32
     }
 
     /// Fills a peer's window.
@@ -59,7 +66,7 @@ impl Plan {
         if self.peers.get(&id).is_none_or(|peer| peer.offering.is_empty()) {
             return;
         }
-        let (rate, share) = (self.relaying.depots_rate(), self.share_of_the_rest());
+        let (rate, share) = (self.likely_rate(), self.share_of_the_rest());
         let has_room = |plan: &Plan| plan.peers.get(&id).is_some_and(|peer| peer.has_room(rate, share));
         let mut asked = true;
         while std::mem::take(&mut asked) && has_room(self) {
@@ -70,6 +77,12 @@ impl Plan {
                 }
             }
         }
+    }
+
+    /// What a young link is expected to carry.
+    fn likely_rate(&self) -> u64 {
+        let depots = self.peers.values().filter(|peer| peer.is_depot);
+        depots.filter_map(|depot| depot.caller.flow().best_received_rate).max().unwrap_or(0)
     }
 
     pub(super) fn missing(&self) -> usize {
@@ -87,8 +100,10 @@ impl Plan {
 
     fn candidates(&self, id: PeerId) -> Vec<(Preference, Turn, u32)> {
         let Some(peer) = self.peers.get(&id) else { return Vec::new() };
-        let shares: Vec<u64> =
-            self.peers.values().filter(|peer| peer.is_van()).filter_map(|van| van.share).collect();
+        let salts =
+            Vec::from_iter(self.peers.values().filter(|peer| peer.is_van()).filter_map(|van| van.share));
+        let (held, wanted) = self.progress();
+        let shares = Shares { is_stocking: !salts.is_empty() && held < STOCKING.min(wanted / 2), salts };
         let wants = || peer.offering.iter().filter_map(|&turn| Some((turn, self.wants.get(&turn)?)));
         let within_horizon = |leave: Leave| {
             let (mut candidates, mut reach) = (Vec::new(), self.horizon());
@@ -149,7 +164,7 @@ impl Plan {
     fn preference(
         &self,
         peer: &Peer,
-        shares: &[u64],
+        shares: &Shares,
         relayed: &RoaringBitmap,
         turn: Turn,
         want: &Want,
@@ -159,14 +174,14 @@ impl Plan {
             return Preference::First;
         }
         if peer.is_van() || !self.relaying.is_likely() || !want.is_worth_trading() {
-            return Preference::Own;
+            return Preference::Own(Reverse(0));
         }
         if relayed.contains(piece) {
             return Preference::Relayed(Reverse((turn, piece)));
         }
         let own = score(self.salt, want, piece);
-        match shares.iter().filter(|&&salt| score(salt, want, piece) > own).count() {
-            0 => Preference::Own,
+        match shares.salts.iter().filter(|&&salt| score(salt, want, piece) > own).count() {
+            0 => Preference::Own(Reverse(if shares.is_stocking { own } else { 0 })),
             claims => Preference::Neighbours(claims.div_ceil(2)),
         }
     }

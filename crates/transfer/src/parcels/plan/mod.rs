@@ -78,8 +78,9 @@ pub struct Plan {
     /// Peers that altered a piece, and until when they are a last resort. It outlasts their links.
     shunned: BTreeMap<String, Instant>,
     relaying: Relaying,
-    /// The bytes of all pieces from vans.
+    /// The bytes of all pieces from vans, and from depots.
     relayed: u64,
+    from_depots: u64,
     vans_met: Neighbours,
     /// What the shelf has been told.
     remembered: Option<Verdict>,
@@ -198,7 +199,7 @@ impl Plan {
     }
 
     pub fn trades(&self) -> bool {
-        self.relaying.verdict().is_none()
+        self.relaying.is_likely()
     }
 
     /// Bytes held and bytes wanted.
