@@ -33,6 +33,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Reading a sparse night well](reading-a-sparse-night.md)
 - [Reading ahead across steps](reading-ahead-across-steps.md)
 - [One way to choose a depot](choosing-a-depot.md)
+- [Work outlasts a link](work-outlasts-a-link.md)
 - [Slow depots, and the end of a split](slow-depots-and-splits.md)
 - [Streaming a step, and how a night starts](streaming-a-step.md)
 - [TCP or QUIC](tcp-or-quic.md)

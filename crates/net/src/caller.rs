@@ -162,6 +162,16 @@ impl Caller {
         self.ending() != Ending::Plain
     }
 
+    /// Whether it closed because the path failed, and not because either end chose to.
+    pub fn was_cut(&self) -> bool {
+        self.0.state.lock().was_cut
+    }
+
+    /// For how many seconds nothing has come, not even a heartbeat.
+    pub fn quiet_seconds(&self) -> u32 {
+        self.0.silent_seconds.load(Relaxed)
+    }
+
     pub(crate) fn ending(&self) -> Ending {
         self.0.state.lock().ending
     }

@@ -89,7 +89,11 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     }
 
     async fn next_frame(&mut self) -> Result<Bytes, Ended> {
-        match unless_silent(&self.link, self.frames.next()).await {
+        let next = unless_silent(&self.link, self.frames.next()).await;
+        if matches!(next, None | Some(Some(Err(_)))) {
+            self.link.note_cut();
+        }
+        match next {
             Some(Some(Ok(frame))) => Ok(frame.freeze()),
             Some(Some(Err(error))) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
                 Err("the connection was cut".into())
@@ -190,8 +194,7 @@ async fn unless_silent<T>(link: &Arc<Shared>, future: impl Future<Output = T>) -
             }
             link.meter.probe.get().inspect(|probe| probe.wake_for_any_byte());
             silence.look_at(&caller);
-            link.silent_seconds
-                .store(silence.seconds().saturating_sub(link.peers_slack.load(Relaxed)), Relaxed);
+            link.silent_seconds.store(silence.seconds(), Relaxed);
         }
     };
     link.silent_seconds.store(0, Relaxed);

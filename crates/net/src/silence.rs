@@ -41,9 +41,9 @@ pub struct Silence {
 }
 
 impl Silence {
-    /// Starts counting now.
+    /// Starts counting now, or from a second ago if that second was silent.
     pub fn of(link: &Caller) -> Silence {
-        Silence { last: link.0.meter.signs(), seconds: 0 }
+        Silence { last: link.0.meter.signs(), seconds: link.quiet_seconds().min(1) }
     }
 
     /// The same without asking the kernel, which is too dear to do for every frame.

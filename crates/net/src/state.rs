@@ -43,7 +43,7 @@ pub struct Shared {
     /// By how many seconds this end's heartbeats, and the peer's, are further apart than usual.
     pub own_slack: AtomicU32,
     pub peers_slack: AtomicU32,
-    /// Beyond the peer's slack.
+    /// For how long nothing has come.
     pub silent_seconds: AtomicU32,
     pub has_output: Notify,
     pub wrote: Notify,
@@ -66,6 +66,8 @@ pub struct State {
     pub round_trip: Option<Duration>,
     pub peer_ip: Option<IpAddr>,
     pub ending: Ending,
+    /// Whether the path failed, and neither end chose to close.
+    pub was_cut: bool,
     pub close_reason: Option<String>,
 }
 
@@ -127,9 +129,16 @@ impl Shared {
         self.wrote.notify_waiters();
     }
 
+    /// Call it just before closing a link whose path has failed.
+    pub fn note_cut(&self) {
+        let state = &mut *self.state.lock();
+        state.was_cut |= state.close_reason.is_none();
+    }
+
     fn ending(&self) -> Ending {
         let Some(info) = self.meter.probe.get().and_then(|probe| probe.info()) else { return Ending::Plain };
-        if self.silent_seconds.load(Relaxed) < STALLED_SECONDS && info.tcpi_retransmits < STALLED_RESENDS {
+        let overdue = self.silent_seconds.load(Relaxed).saturating_sub(self.peers_slack.load(Relaxed));
+        if overdue < STALLED_SECONDS && info.tcpi_retransmits < STALLED_RESENDS {
             return Ending::Plain;
         }
         let each_way = info.tcpi_bytes_acked.min(info.tcpi_bytes_received);

@@ -113,6 +113,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         head_age: None,
         heir_lapses: Default::default(),
         large_offers: Vec::new(),
+        has_more_offers: false,
     };
     let package =
         |cargo| encode(&Some(Package { commit: commit.clone(), signature, cargo, ledger_length: 3 }));

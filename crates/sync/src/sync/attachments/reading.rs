@@ -124,20 +124,27 @@ impl Attachments<'_> {
         if from.is_none() && self.is_served()? {
             self.fetch_by_server(wanted, progress)?;
         }
-        let KnownDepots { told, given } = KnownDepots::read(&self.0.session()?)?;
-        let known = given.into_values().chain(told.into_values()).unique();
-        let addresses = from.map_or_else(|| known.collect(), |from| vec![from.to_owned()]);
+        let addresses = match from {
+            Some(from) => vec![from.to_owned()],
+            None => {
+                let session = self.0.session()?;
+                KnownDepots::read(&session)?.addresses(&*self.0.roster(&session)?)
+            }
+        };
         let received = Mutex::new((0, BTreeMap::new()));
         let on_bytes = |id, bytes| {
             let (total, each) = &mut *received.lock();
             *total = *total + bytes - each.insert(id, bytes).unwrap_or(0);
             progress(*total);
         };
-        let mut reason = None;
+        let (mut reason, mut refusals) = (None, Vec::new());
         for address in addresses.iter().map(Some).chain([None]) {
             let left = self.sort(wanted)?.1;
             let Some(id) = left.first().map(|it| it.id) else { break };
             let Some(address) = address else {
+                if reason.is_none() && !refusals.is_empty() {
+                    return Err(refusals.remove(0));
+                }
                 let unknown = || "nothing serves this replica, and it knows no depot's address".into();
                 return Err(Error::Unavailable { id, reason: reason.unwrap_or_else(unknown) });
             };
@@ -150,6 +157,8 @@ impl Attachments<'_> {
             match self.0.call_on(address, Arc::new(drop), errand) {
                 Err(Error::Unavailable { reason: why, .. }) => reason = Some(why),
                 Err(error) if error.kind() == ErrorKind::Peer => _ = reason.get_or_insert(error.to_string()),
+                // Whoever answers at one address says nothing of the others.
+                Err(error @ (Error::Refused(_) | Error::OtherProtocol { .. })) => refusals.push(error),
                 outcome => outcome?,
             }
         }

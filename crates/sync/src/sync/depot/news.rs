@@ -31,7 +31,10 @@ impl Depot {
 
     pub(in crate::sync) fn tell_van(&self, telling: &mut Telling) {
         self.tell_addresses(telling, self.depot_addresses.lock().clone());
-        telling.holds(HeardHolds::for_van(telling.peer.name(), telling.view.holds.values()));
+        // Only a few are told, so the commits that the van has offered come first.
+        let holds = telling.view.holds.values();
+        let carried = holds.clone().filter(|hold| telling.told.offers.contains(&hold.commit));
+        telling.holds(HeardHolds::for_van(telling.peer.name(), carried.chain(holds)));
         telling.mirrored_word();
         telling.sought(&self.search.lock().sought);
         telling.vouchers(&self.streams.beyond(telling.view.published_commits()));

@@ -173,7 +173,8 @@ impl Device {
             if !self.install(depot, &standing, ask, offer).await? {
                 return Ok(false);
             }
-            depot.state().sliced_at = Some((of.id, of.commits));
+            let state = &mut *depot.state();
+            (state.sliced_at, state.lacks_slice) = (Some((of.id, of.commits)), false);
             tell(&depot.caller, &Notice::Ready(held.name()));
             Ok::<_, Error>(standing.untold.is_empty() && !standing.has_unreturned)
         };

@@ -186,7 +186,8 @@ impl Device {
                     continue;
                 }
             };
-            server.state().sliced_at = theirs;
+            let state = &mut *server.state();
+            (state.sliced_at, state.lacks_slice) = (theirs, matches!(answer, Answer::Behind { .. }));
             return Ok(answer);
         }
         Err(Error::Peer(format!(

@@ -10,11 +10,11 @@ use itertools::Itertools;
 use larch_core::replica::{KnownDepots, is_address};
 use larch_trust::PublicKey;
 
-use crate::Result;
 use crate::sync::Node;
 use crate::sync::depot::Depot;
 use crate::sync::link::announce::Telling;
 use crate::sync::link::peer::Peer;
+use crate::{Replica, Result};
 
 /// Of each family, a depot that listens on every interface names so many of its own addresses.
 const MOST_OWN: usize = 2;
@@ -102,36 +102,27 @@ impl Node {
                 .lock()
                 .extend(heard.into_iter().filter(|(label, _)| KnownDepots::depot_of(label) == peer.name()));
             self.peers().iter().for_each(|peer| peer.changed.notify_waiters());
-        } else if heard.iter().any(|(name, address)| self.view().depots.told.get(name) != Some(address)) {
-            self.note_depots(|known| known.told.extend(heard)).await;
+        } else if heard.iter().any(|it| !self.view().depots.told(&roster).contains(&it)) {
+            let hear =
+                |known: &mut KnownDepots| heard.into_iter().for_each(|(label, at)| known.hear(label, at));
+            self.note_depots(|replica| replica.update_known_depots(hear)).await;
         }
     }
 
-    /// Notes whose an address is that the operator gave, so that it is known for a depot's while that is down.
-    pub(in crate::sync) async fn note_reached(&self, address: String, key: &PublicKey) {
-        let depot = self.depot_with(key);
-        if !self.replica.is_depot() && self.view().depots.at(&address) != depot.as_deref() {
-            self.note_depots(move |known| {
-                known.given.retain(|_, given| *given != address);
-                known.given.extend(depot.map(|name| (name, address)));
-            })
-            .await;
+    pub(in crate::sync) async fn note_reached(&self, address: String, key: PublicKey) {
+        if !self.replica.is_depot() {
+            self.note_depots(move |replica| replica.note_depot_at(&address, key)).await;
         }
-    }
-
-    pub(in crate::sync) fn depot_with(&self, key: &PublicKey) -> Option<String> {
-        self.view().roster.depots().find(|depot| depot.key() == *key).map(|depot| depot.name().into())
     }
 
     /// A failure here, as on a full disk, must not end the link.
-    async fn note_depots(&self, update: impl FnOnce(&mut KnownDepots) + Send + 'static) {
-        let noted: Result<()> = self.write(|node| node.replica.update_known_depots(update)).await;
-        if let Err(error) = noted {
+    async fn note_depots(&self, note: impl FnOnce(&Replica) -> Result<()> + Send + 'static) {
+        if let Err(error) = self.write(|node| note(&node.replica)).await {
             tracing::debug!(%error, "cannot note where the depots are");
         }
     }
 
-    /// The addresses of one `--peer`, in the order to try them, followed by those of the depots that no `--peer` names.
+    /// The addresses of one `--peer`, in the order to try them, followed by those of the depots that no `--peer` leads to.
     /// The first stays first. After it each member has its own order of depots, so that a lost depot's crowd spreads out.
     pub(in crate::sync) fn in_order_of_preference(
         &self,
@@ -150,13 +141,12 @@ impl Node {
             Some(name) => (false, (Some(name) != home).then(|| place(name))),
             None => (true, None),
         });
-        let is_wanted = |name: &str| {
-            view.roster.depots().any(|depot| depot.name() == name)
-                && all_given.iter().all(|address| view.depots.at(address) != Some(name))
-        };
-        let told =
-            view.depots.told.iter().map(|(label, address)| (KnownDepots::depot_of(label), label, address));
-        let learned = told.filter(|(name, ..)| is_wanted(name));
+        let told = view.depots.told(&view.roster);
+        let learned = (told.map(|(label, address)| (KnownDepots::depot_of(label), label, address))).filter(
+            |(name, _, address)| {
+                all_given.iter().all(|given| given != *address && !view.depots.leads_to(given, name))
+            },
+        );
         let learned = learned.sorted_by_cached_key(|(name, label, _)| (name != label, place(name)));
         first.iter().chain(rest).chain(learned.map(|(.., address)| address)).unique().cloned().collect()
     }

@@ -158,6 +158,11 @@ impl Node {
             Tie::DepotToDepot(depot) => depot.tell_depot(&mut telling),
         }
         let Telling { told, mut news, .. } = telling;
+        match self.tie_to(peer) {
+            // Depots' links are fast, and each plans its steps by all that the others hold.
+            Tie::DepotToDepot(_) => told.unoffered.give_all(&mut news),
+            _ => told.unoffered.page(&mut news),
+        }
         let is_large = |id| view.inbox.get(id).is_some_and(|it| !it.may_be_small);
         news.large_offers = news.offers.iter().positions(is_large).collect();
         if told.news_sent == 0 || news != News::default() {
@@ -192,8 +197,8 @@ impl Node {
         let offers = self.work(|node| node.merged_commits_held()).await?;
         tracing::debug!(peer = peer.name(), ?offers, "merged commits are offered again");
         self.announce(peer, &self.view());
-        peer.told.lock().news_sent += 1;
-        tell(&peer.caller, &Notice::News(Box::new(News { offers, ..News::default() })));
+        peer.told.lock().unoffered.add(offers);
+        self.announce(peer, &self.view());
         Ok(())
     }
 }

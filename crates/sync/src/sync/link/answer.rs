@@ -50,6 +50,10 @@ impl Node {
                 encode(&package)
             }
             Request::Run { order } => encode(&self.consign(peer, order).await?),
+            Request::Offers => {
+                self.offer_more(peer);
+                encode(&())
+            }
             Request::Holds { among } => encode(&self.work(|node| node.mainlines_held(among)).await?),
             Request::Lacking { question } => {
                 peer.certificate.require_depot()?;

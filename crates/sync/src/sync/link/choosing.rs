@@ -3,20 +3,26 @@
 //! A member cannot tell a slow depot from a busy fleet by waiting. So when its depot makes no progress with what it
 //! owes, or says that others are fitter, the member links to a second one and keeps the better. Each trial doubles the
 //! wait for the next, whichever depot wins, so a member neither flaps nor adds much to a fleet that is busy everywhere.
+//!
+//! A link that is cut says nothing of its depot, which has the pieces of the member's upload and may have made a step for
+//! it alone. So the member goes back there, for as long as its work moves.
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::sync::Node;
 use crate::sync::link::dialling::{Alternatives, Dialling, Opened};
-use crate::sync::link::peer::Peer;
+use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::link::pulse::{BEAT, Pulse, WATCH_CLOSELY_FOR, total};
 use crate::sync::role::Acting;
 use crate::sync::van::Van;
+use crate::sync::van::progress::Milestones;
 use crate::sync::view::View;
 use crate::sync::waiting::fitness::Fitness;
 use crate::sync::waiting::owed::Owed;
@@ -28,53 +34,104 @@ const TRIAL_ROUNDS: u32 = 3;
 const TRIAL_ROUND: Duration = Duration::from_secs(3);
 /// More than the news and the offers of a link that does nothing else.
 const TELLING_BYTES: u64 = 32_000;
+/// A device whose ranges have changed within this time is likely to get more news soon.
+const NEWS_IS_ABOUT_FOR: Duration = Duration::from_secs(120);
+/// One more than heartbeats usually leave.
+const QUIET_SECONDS: u32 = 6;
+
+/// A member's patience with its depot, which outlasts their links.
+pub(super) struct Stay {
+    patience: Patience,
+    content_since: Instant,
+}
+
+impl Stay {
+    pub fn new() -> Stay {
+        Stay { patience: Patience::new(Awaited::Service, Instant::now()), content_since: Instant::now() }
+    }
+}
+
+pub(super) struct Ended<Address> {
+    pub address: Address,
+    pub peer: Arc<Peer>,
+    pub error: Error,
+    /// Whether the link took any work further.
+    pub has_carried: bool,
+}
 
 impl Node {
-    /// Returns when the link ends, with the alternative that it was to by then.
+    /// Returns when the link ends, which may by then be to another alternative.
     pub(super) async fn talk_with_best<A: Alternatives>(
         &self,
         opened: Opened<A::Address>,
         dialling: &mut Dialling<'_, A>,
-    ) -> (A::Address, Error) {
+        stay: &mut Stay,
+    ) -> Ended<A::Address> {
         let Acting::Van(member) = self.acting() else {
-            return (opened.address, self.talk(&opened.peer, opened.link).await);
+            let Opened { address, peer, link } = opened;
+            return Ended { address, error: self.talk(&peer, link).await, peer, has_carried: false };
         };
         let (member, alternatives) = (&member, dialling.alternatives);
         let until_there_is_a_choice = || self.until(None, |_| (alternatives.list().len() > 1).then_some(()));
         let start = |Opened { address, peer, link }| {
-            let depot = peer.clone();
+            let (depot, begun) = (peer.clone(), member.milestones(&peer));
             let talk = async move {
                 let watching = async {
                     until_there_is_a_choice().await;
-                    self.mind_silence(&depot, || member.has_cause_to_watch(&depot)).await
+                    self.mind_silence(&depot, member.cause_to_watch(&depot)).await
                 };
                 tokio::select! { biased; ended = self.talk(&depot, link) => ended, never = watching => match never {} }
             };
-            (address, peer, Box::pin(talk))
+            (address, peer, begun, Box::pin(talk))
         };
-        let (mut address, mut peer, mut talk): (A::Address, _, _) = start(opened);
-        let (mut patience, mut tried) = (Patience::new(Awaited::Service, Instant::now()), address.clone());
+        let (mut address, mut peer, mut begun, mut talk): (A::Address, _, _, _) = start(opened);
+        let (mut tried, mut has_tried_in_silence) = (address.clone(), false);
         loop {
+            dialling.home.take_if(|home| *home != address);
             let next_try = async {
                 dialling.remember().await;
                 until_there_is_a_choice().await;
-                member.until_neglected_by(&peer, &mut patience).await;
-                sleep(BEAT.mul_f64(self.jitter() - 0.5)).await;
+                let is_silent = || peer.state().conduct.is_silent;
+                tokio::select! { biased;
+                    () = peer.until(|| is_silent().then_some(())), if !has_tried_in_silence => {}
+                    () = member.until_neglected_by(&peer, stay) => sleep(BEAT.mul_f64(self.jitter() - 0.5)).await,
+                }
                 let mut order = alternatives.list();
                 let next = order.iter().position(|it| *it == tried).map_or(0, |place| place + 1);
                 order.rotate_left(next);
-                timeout(Awaited::Service.limit(), dialling.open_any(order, Some(&address))).await
+                dialling.round_trip = Some(peer.caller.round_trip());
+                let was_silent = is_silent();
+                dialling.note_silence(&address, was_silent);
+                // The silence may be that of the member's own radio, and then a new link to the same depot is best.
+                let is_worth_it = was_silent && member.has_served(&peer, begun);
+                dialling.home = is_worth_it.then(|| address.clone());
+                let order = dialling.home.clone().into_iter().chain(order).unique().collect();
+                let opening = dialling.open_any(order, Some(&address).filter(|_| !is_worth_it));
+                let opened = tokio::select! { biased;
+                    () = peer.until(|| (!is_silent()).then_some(())), if was_silent => None,
+                    opened = timeout(Awaited::Service.limit(), opening) => opened.ok(),
+                };
+                has_tried_in_silence = is_silent();
+                opened
             };
             let opened = tokio::select! { biased;
                 ended = &mut talk => Err(ended),
                 opened = next_try => Ok(opened),
             };
-            dialling.note_silence(&address, peer.state().conduct.is_silent);
             let opened = match opened {
                 Ok(opened) => opened,
-                Err(ended) => return (address, ended),
+                Err(error) => {
+                    dialling.note_silence(&address, peer.state().conduct.is_silent);
+                    dialling.round_trip = Some(peer.caller.round_trip());
+                    let goes_back = member.goes_back_to(&peer, begun, stay, dialling.home.is_some());
+                    dialling.home = goes_back.then(|| address.clone());
+                    let has_carried = member.milestones(&peer).has_carried(begun);
+                    return Ended { address, peer, error, has_carried };
+                }
             };
-            let Ok((rival_address, rival, mut rival_talk)) = opened.map(start) else { continue };
+            let Some((rival_address, rival, rival_begun, mut rival_talk)) = opened.map(start) else {
+                continue;
+            };
             tried = rival_address.clone();
             let trial = async {
                 if member.outdoes(&rival, &peer).await {
@@ -95,7 +152,9 @@ impl Node {
                 _ = &mut rival_talk => continue,
                 never = trial => match never {},
             }
-            (address, peer, talk) = (rival_address, rival, rival_talk);
+            (address, peer, begun, talk) = (rival_address, rival, rival_begun, rival_talk);
+            has_tried_in_silence = false;
+            stay.patience.note(Instant::now(), Sign::Progress);
         }
     }
 }
@@ -107,8 +166,41 @@ impl Van {
     }
 
     /// Other members' work may be on its way to a new link, and nothing would show that it has stopped coming.
-    fn has_cause_to_watch(&self, depot: &Peer) -> bool {
-        depot.since.elapsed() < WATCH_CLOSELY_FOR || self.complaint(depot).is_some()
+    /// An idle device gets few heartbeats, so it asks for more while news is about.
+    fn cause_to_watch(&self, depot: &Peer) -> impl FnMut() -> bool {
+        let mut last_news = (self.view().mainline, Instant::now());
+        move || {
+            if last_news.0 != self.view().mainline {
+                last_news = (self.view().mainline, Instant::now());
+            }
+            let expects_more = !self.slicing.is_device() || last_news.1.elapsed() < NEWS_IS_ABOUT_FOR;
+            depot.since.elapsed() < WATCH_CLOSELY_FOR
+                || expects_more && depot.caller.quiet_seconds() >= QUIET_SECONDS
+                || self.complaint(depot).is_some()
+        }
+    }
+
+    /// Whether a link has got somewhere with what `depot` owes, since it had `begun`.
+    fn has_served(&self, depot: &Peer, begun: Milestones) -> bool {
+        let is_fit = depot.state().conduct.fitness < Fitness::Lagging;
+        let has_advanced = |owed| self.milestones(depot).has_advanced(begun, owed);
+        depot.is_depot() && is_fit && self.owed_by(depot, &self.view()).is_none_or(has_advanced)
+    }
+
+    /// Whether to dial `depot` first, now that its link has ended. `has_work_there` if an earlier link had served.
+    fn goes_back_to(&self, depot: &Peer, begun: Milestones, stay: &mut Stay, has_work_there: bool) -> bool {
+        let sign = match self.complaint(depot).filter(|_| !self.has_served(depot, begun)) {
+            Some(owed) => self.weigh(depot, owed, false, false, &stay.patience),
+            None => Sign::Progress,
+        };
+        stay.patience.note(Instant::now(), sign);
+        let is_worth_it = has_work_there || matches!(sign, Sign::Progress | Sign::Busy);
+        let goes_back =
+            depot.is_depot() && depot.caller.was_cut() && is_worth_it && !stay.patience.has_run_out();
+        if !goes_back {
+            stay.patience.note(Instant::now(), Sign::Progress);
+        }
+        goes_back
     }
 
     fn complaint(&self, depot: &Peer) -> Option<Owed> {
@@ -120,6 +212,8 @@ impl Van {
             Some(Owed::SignOfLife)
         } else if fitness >= Fitness::Lagging {
             Some(Owed::Fitness(fitness))
+        } else if depot.state().distance == Some(UNREACHED) {
+            Some(Owed::WayToDepot)
         } else {
             let is_cut_off = fitness == Fitness::CutOff;
             self.owed_by(depot, &self.view()).or(is_cut_off.then_some(Owed::Fitness(fitness)))
@@ -127,14 +221,12 @@ impl Van {
     }
 
     /// Ends when it is time to try another depot.
-    async fn until_neglected_by(&self, depot: &Peer, patience: &mut Patience) {
-        let mut content_since = Instant::now();
+    async fn until_neglected_by(&self, depot: &Peer, Stay { patience, content_since }: &mut Stay) {
         loop {
-            patience.note(Instant::now(), Sign::Progress);
             let (mut pulse, mut mainline) = (None, self.view().mainline);
             while self.complaint(depot).is_some() {
                 let is_carrying = pulse.get_or_insert_with(|| Pulse::of(&depot.caller)).beat().await;
-                content_since = Instant::now();
+                *content_since = Instant::now();
                 let Some(owed) = self.complaint(depot) else { break };
                 let has_moved = std::mem::replace(&mut mainline, self.view().mainline) != mainline;
                 patience.note(Instant::now(), self.weigh(depot, owed, is_carrying, has_moved, patience));
@@ -146,7 +238,9 @@ impl Van {
             if content_since.elapsed() >= CONTENT_AFTER {
                 *patience = Patience::new(Awaited::Service, Instant::now());
             }
+            patience.note(Instant::now(), Sign::Progress);
             sleep(BEAT).await;
+            patience.note(Instant::now(), Sign::Progress);
         }
     }
 
@@ -166,14 +260,16 @@ impl Van {
         match owed {
             // A trial has found no better depot, so every disk may be down.
             Owed::Fitness(Fitness::Stalled) if patience.is_extended() => Sign::Idle,
-            Owed::SignOfLife | Owed::Fitness(Fitness::Slow | Fitness::Stalled) => Sign::Stopped,
+            Owed::SignOfLife | Owed::WayToDepot | Owed::Fitness(Fitness::Slow | Fitness::Stalled) => {
+                Sign::Stopped
+            }
             Owed::Fitness(Fitness::CutOff) => Sign::Apart,
             Owed::Taking if cannot_store => Sign::Behind,
             _ if is_carrying && !patience.is_extended() && self.may_be_on_a_thin_path(depot) => Sign::Idle,
             _ if is_carrying => Sign::Traffic,
             Owed::Fitness(Fitness::Overloaded) => Sign::Stopped,
             Owed::Fitness(_) => Sign::Behind,
-            _ if is_behind => Sign::Behind,
+            _ if is_behind || depot.state().lacks_slice => Sign::Behind,
             Owed::Answer | Owed::Slice if has_moved => Sign::Progress,
             // The depot knows that the others are no quicker.
             _ if fitness == Fitness::Busy => Sign::Busy,
@@ -210,7 +306,7 @@ impl Van {
             return false;
         }
         let has_stopped = |depot: &Peer| match self.complaint(depot) {
-            Some(Owed::SignOfLife | Owed::FirstNews) => true,
+            Some(Owed::SignOfLife | Owed::FirstNews | Owed::WayToDepot) => true,
             Some(Owed::Fitness(said)) => said >= Fitness::Overloaded,
             // A device has no download to lose, and works with one depot at a time.
             Some(Owed::Answer) => depot.caller == own.caller && fitness(rival) == Fitness::Sound,
@@ -236,6 +332,15 @@ impl Van {
             let after = carried();
             let does_more = after[0] - before[0] > 3 * (after[1] - before[1]) + TELLING_BYTES;
             let stays_apart = had_led_away && own.state().mainline() == own_mainline;
+            if self.slicing.is_device() {
+                // A depot that has no slice for a device is no use to it, however many commits it has.
+                let [lacks, own_lacks] = [rival, own].map(|it| it.state().lacks_slice);
+                if rival.state().sliced_at.is_none() {
+                    continue;
+                } else if lacks != own_lacks {
+                    return own_lacks;
+                }
+            }
             let is_fitter = fitness(rival) < fitness(own) && fitness(own) > Fitness::Busy;
             let owns = own.state().commits();
             if does_more || stays_apart || owns < commits || is_fitter && owns <= rival.state().commits() {

@@ -80,6 +80,7 @@ impl Node {
             ended = announcing => ended,
             never = self.keep_seeking_ledgers(peer) => match never {},
             never = self.keep_pulling(peer) => match never {},
+            ended = self.keep_asking_for_offers(peer) => ended,
             never = self.retrying("fetching a commit", || self.pull_once_accepted(peer)) => match never {},
             overdue = peer.until_overdue() => {
                 self.report_failure("waiting for a peer", &overdue);
@@ -101,6 +102,9 @@ impl Node {
             let mut desk = self.porter().desk(peer);
             loop {
                 let incoming = link.incoming.recv().await.ok_or_else(|| closed(&peer.caller))?;
+                if let Tie::VanToDepot(van) = self.tie_to(peer) {
+                    van.note_call(peer, &incoming);
+                }
                 match (incoming.channel, &incoming.reply) {
                     (PIECES, _) => self.swarm.answer(&peer.caller, incoming).await,
                     (BACKGROUND, _) => desk.hand(incoming),
@@ -169,6 +173,7 @@ impl Node {
             has_parcel,
             mut offers,
             large_offers,
+            has_more_offers,
             taken,
             distance,
             mirrored_word,
@@ -239,7 +244,7 @@ impl Node {
             _ = kept.inspect_err(|error| tracing::debug!(%error, "a depot's keepsake cannot be stored"));
         }
         self.hear_addresses(peer, addresses).await;
-        let tie = self.tie_to(peer);
+        let (tie, page) = (self.tie_to(peer), offers.len());
         match &tie {
             // A depot's clone takes mainline first. A bulk commit would otherwise bring the same trees again.
             Tie::DepotToDepot(_) | Tie::DepotToVan(_) if self.view().branch.is_none() => offers.clear(),
@@ -265,6 +270,7 @@ impl Node {
             if let Some(hops) = sought_hops {
                 state.sought_hops = hops.into_iter().take(MOST_SOUGHT).collect();
             }
+            state.more_offers.hear(page, has_more_offers);
             state.wanted.add(&offers);
             state.wanted.add_alone(large_offers.iter().filter_map(|&at| offers.get(at)));
             state.wanted.len()
@@ -305,6 +311,7 @@ impl<'a> Presence<'a> {
         node.swarm.add_peer(peer.name(), peer.is_depot(), peer.caller.clone());
         if let Acting::Van(van) = node.acting() {
             van.note_earlier_uploads(peer);
+            van.take_over_wait(peer);
         }
         node.list_peer(peer);
         node.apply_link_settings(peer);

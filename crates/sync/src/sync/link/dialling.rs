@@ -14,6 +14,7 @@ use larch_net::Link;
 use tokio::time::{Instant, sleep_until};
 
 use crate::sync::Node;
+use crate::sync::link::choosing::{Ended, Stay};
 use crate::sync::link::peer::Peer;
 use crate::sync::link::rests::Rests;
 use crate::{Error, Result};
@@ -33,11 +34,15 @@ const SMALLER_SIZES: u32 = 2;
 
 /// The peers of which a replica wants a link to any one.
 pub(in crate::sync) trait Alternatives {
-    type Address: Clone + Ord;
+    type Address: Clone + Ord + std::hash::Hash;
 
     /// The preferred first. It may change at any time.
     fn list(&self) -> Vec<Self::Address>;
     async fn dial(&self, address: Self::Address) -> Result<Link>;
+    /// The last word on a peer that has been admitted to the fleet.
+    async fn accept(&self, _: &Self::Address, _: &Peer) -> Result<()> {
+        Ok(())
+    }
     /// Told of each try, with the error if it opened no link.
     fn note(&self, _: &Self::Address, _failure: Option<&Error>) {}
     /// What an earlier process was told to remember.
@@ -75,6 +80,10 @@ pub(super) struct Dialling<'a, A: Alternatives> {
     rests: Rests<A::Address>,
     /// Those that left their last dial unanswered while another answered. Nothing waits for them.
     silent: BTreeSet<A::Address>,
+    /// Where work last moved, for as long as that peer is worth going back to. It comes first in every sweep.
+    pub home: Option<A::Address>,
+    /// Of the last link.
+    pub round_trip: Option<Duration>,
     /// The wait between two sweeps over all the alternatives.
     pause: Duration,
 }
@@ -98,20 +107,26 @@ impl Node {
 
     pub(in crate::sync) async fn keep_linked_among(&self, alternatives: &impl Alternatives) -> Infallible {
         let (rests, silent) = (Rests::default(), alternatives.silent());
-        let mut dialling = Dialling { node: self, alternatives, rests, silent, pause: FIRST_REDIAL };
-        let (mut first_sweep, mut stalls) = (alternatives.list(), 0);
+        let (home, round_trip, pause) = (None, None, FIRST_REDIAL);
+        let mut dialling = Dialling { node: self, alternatives, rests, silent, home, round_trip, pause };
+        let (mut first_sweep, mut stalls, mut stay) = (alternatives.list(), 0, Stay::new());
         loop {
             let opened = dialling.open_any(first_sweep, None).await;
-            let (started, first_link) = (Instant::now(), opened.link.caller.clone());
-            let (last, ended) = self.talk_with_best(opened, &mut dialling).await;
-            tracing::debug!(%ended, "link ended");
-            dialling.rests.note(last.clone(), Instant::now(), self.jitter(), &ended, None);
-            stalls = if first_link.has_stalled() && stalls < SMALLER_SIZES { stalls + 1 } else { 0 };
-            let onward = alternatives.list().into_iter().skip_while(|address| *address != last);
-            first_sweep = onward.skip(usize::from(stalls == 0)).collect();
-            if started.elapsed() > FIRST_REDIAL {
+            let Ended { address: last, peer, error, has_carried } =
+                self.talk_with_best(opened, &mut dialling, &mut stay).await;
+            tracing::debug!(%error, "link ended");
+            dialling.rests.note(last.clone(), Instant::now(), self.jitter(), &error, None);
+            stalls = if peer.caller.has_stalled() && stalls < SMALLER_SIZES { stalls + 1 } else { 0 };
+            if has_carried || peer.since.elapsed() > FIRST_REDIAL {
                 dialling.pause = FIRST_REDIAL;
             }
+            let onward = alternatives.list().into_iter().skip_while(|address| *address != last);
+            first_sweep = match dialling.home {
+                // It comes first after the pause, which keeps links that fail at once from making a busy loop.
+                Some(_) if !has_carried => Vec::new(),
+                Some(_) => onward.collect(),
+                None => onward.skip(usize::from(stalls == 0)).collect(),
+            };
         }
     }
 
@@ -137,7 +152,8 @@ impl<A: Alternatives> Dialling<'_, A> {
         loop {
             let now = Instant::now();
             if sweep_at.take_if(|at| *at <= now).is_some() {
-                (order, swept) = (Vec::new(), BTreeSet::new());
+                let home = self.home.clone().filter(|home| alternatives.list().contains(home));
+                (order, swept) = (Vec::from_iter(home), BTreeSet::new());
             }
             // A name's first lookup adds alternatives, while its first address may be keeping us waiting.
             order.extend(Vec::from_iter(alternatives.list().into_iter().filter(|it| !order.contains(it))));
@@ -148,7 +164,14 @@ impl<A: Alternatives> Dialling<'_, A> {
                     && let Some(Stage::Answered(mut link, _)) =
                         stages.insert(address.clone(), Stage::Greeting(now))
                 {
-                    greetings.push(async move { (address, node.greet(&mut link).await, link) });
+                    greetings.push(async move {
+                        let greeting = async {
+                            let peer = node.greet(&mut link).await?;
+                            alternatives.accept(&address, &peer).await.map(|()| peer)
+                        };
+                        let greeted = greeting.await;
+                        (address, greeted, link)
+                    });
                     continue;
                 }
                 due
@@ -220,8 +243,20 @@ impl<A: Alternatives> Dialling<'_, A> {
 
     /// How long a dial of `address` is left to itself.
     fn head_start(&self, address: &A::Address, stages: &BTreeMap<A::Address, Stage>) -> Duration {
+        if self.silent.contains(address) {
+            return Duration::ZERO;
+        }
         let awaited = stages.keys().filter(|it| !self.silent.contains(it)).count() as u32;
-        if self.silent.contains(address) { Duration::ZERO } else { DIAL_NEXT_AFTER / (1 + awaited.min(1)) }
+        self.allowance(address, DIAL_NEXT_AFTER / (1 + awaited.min(1)))
+    }
+
+    /// The preferred address, and the one where work moved, are worth waiting `longest` for, even over a lost packet.
+    /// Any other is as good as the next, and gets only the time that a handshake takes.
+    fn allowance(&self, address: &A::Address, longest: Duration) -> Duration {
+        let is_first =
+            self.home.as_ref() == Some(address) || self.alternatives.list().first() == Some(address);
+        let handshake = self.round_trip.filter(|_| !is_first).map(|it| 3 * it);
+        handshake.map_or(longest, |it| it.clamp(PRECEDENCE / 4, longest))
     }
 
     /// The preferred of the addresses that have answered, and until when it gives way to a dial of a better one.
@@ -234,7 +269,8 @@ impl<A: Alternatives> Dialling<'_, A> {
         order.iter().find_map(|address| match stages.get(address)? {
             Stage::Answered(_, at) => Some((address.clone(), *at + precedence)),
             Stage::Dialling => {
-                precedence = precedence.max(PRECEDENCE / if self.silent.contains(address) { 4 } else { 1 });
+                let longest = PRECEDENCE / if self.silent.contains(address) { 4 } else { 1 };
+                precedence = precedence.max(self.allowance(address, longest));
                 None
             }
             Stage::Greeting(_) => None,

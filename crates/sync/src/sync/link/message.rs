@@ -164,6 +164,8 @@ tagged! {
         106 => is_busy: bool,
         /// The sender has just failed to store one of the receiver's offers.
         107 => cannot_store: bool,
+        /// With `offers`: the sender has more, which the receiver must [ask for](Request::Offers).
+        108 => has_more_offers: bool,
         /// To a van, from a depot or from a van that is nearer one: further parts of steps that are not published yet.
         110 => vouchers: Vec<Voucher>,
         /// To a depot: whether the sender lags on purpose, until small steps have been joined.
@@ -251,6 +253,8 @@ tagged! {
         20 => Holds { 1 => among: Vec<MainlineId> },
         /// Answer: `Option<Receipt>`. A van passes it on towards a depot, over at most `hops` more links.
         21 => Receipt { 1 => question: Question, 2 => hops: u8 },
+        /// Answer: `()`. The next page of offers comes as news.
+        108 => Offers,
         /// Answer: [`Finding`](larch_core::replica::coverage::Finding). From a depot that seeks a device's mainline.
         166 => Ledger { 1 => root: Hash },
         /// Answer: `bool`, whether to ask again. A depot names the ledgers that devices were given, for another to fetch.

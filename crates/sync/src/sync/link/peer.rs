@@ -17,6 +17,7 @@ use crate::sync::commits::ledgers::LastLedger;
 use crate::sync::commits::wanted::Wanted;
 use crate::sync::depot::plan::TheirSteps;
 use crate::sync::link::message::{Bearing, Profile};
+use crate::sync::link::offering::{MoreOffers, Unoffered};
 use crate::sync::link::roster_news::ToldFacts;
 use crate::sync::step::Step;
 use crate::sync::van::source::{Source, Taker};
@@ -80,6 +81,7 @@ pub struct PeerState {
     /// Commits to pull that have not been started, and those that have.
     pub wanted: Wanted,
     pub pulling: BTreeSet<CommitId>,
+    pub more_offers: MoreOffers,
     /// Commits that it has, and whose last pull failed.
     pub unpulled: BTreeSet<CommitId>,
     /// How much of the link's traffic had come when commits that travel as trees were last counted.
@@ -96,6 +98,8 @@ pub struct PeerState {
     pub sought: BTreeSet<CommitId>,
     /// On a device's link, where no head is told: the mainline that it is level with, and how many commits that has.
     pub sliced_at: Option<(MainlineId, u64)>,
+    /// Whether it last answered that its mainline lacks some of this device's, so that it has no slice to give.
+    pub lacks_slice: bool,
     /// Whether it has something new for this device.
     pub has_slice_news: bool,
     /// A slice that it has sent this device unasked.
@@ -125,6 +129,7 @@ pub struct Told {
     /// The latest heads, newest first.
     pub heads: VecDeque<Step>,
     pub offers: BTreeSet<CommitId>,
+    pub unoffered: Unoffered,
     /// The inbox as it was last offered whole, with the sequence of that view.
     pub inbox: Option<(u64, Vec<CommitId>)>,
     pub intended: u64,
@@ -342,7 +347,7 @@ impl PeerState {
     }
 
     pub fn has_nothing_to_pull(&self) -> bool {
-        self.wanted.is_empty() && self.pulling.is_empty()
+        self.wanted.is_empty() && self.pulling.is_empty() && self.more_offers == MoreOffers::None
     }
 
     pub fn is_offering(&self, id: CommitId) -> bool {
@@ -350,16 +355,22 @@ impl PeerState {
     }
 
     pub fn offers_in_hand(&self) -> Offers {
-        Offers(self.wanted.union(&self.pulling).copied().collect())
+        let has_all = self.more_offers == MoreOffers::None;
+        Offers(has_all.then(|| self.wanted.union(&self.pulling).copied().collect()))
     }
 }
 
-/// The commits that were to be pulled from a peer at one moment. It may go on offering more for ever.
-pub struct Offers(Vec<CommitId>);
+/// The commits that were to be pulled from a peer at one moment, once their last page has come. It may go on offering
+/// more for ever.
+pub struct Offers(Option<Vec<CommitId>>);
 
 impl Offers {
     pub fn have_ended(&mut self, state: &PeerState) -> bool {
-        while self.0.pop_if(|id| !state.wanted.contains(id) && !state.pulling.contains(id)).is_some() {}
-        self.0.is_empty()
+        if self.0.is_none() {
+            *self = state.offers_in_hand();
+        }
+        let Some(left) = &mut self.0 else { return false };
+        while left.pop_if(|id| !state.wanted.contains(id) && !state.pulling.contains(id)).is_some() {}
+        left.is_empty()
     }
 }

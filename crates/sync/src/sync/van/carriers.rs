@@ -59,7 +59,11 @@ struct Route {
 impl Carriers {
     /// Whether a depot has had its time to answer.
     pub fn is_stranded(&self, now: Instant) -> bool {
-        self.stranded.is_some_and(|(since, _)| now - since >= DEPOT_GRACE)
+        self.stranded_for(now) >= DEPOT_GRACE
+    }
+
+    pub fn stranded_for(&self, now: Instant) -> Duration {
+        self.stranded.map_or(Duration::ZERO, |(since, _)| now - since)
     }
 
     pub fn carries(&self, van: &str, id: &CommitId) -> bool {

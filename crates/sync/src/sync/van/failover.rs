@@ -3,39 +3,31 @@
 //! Meanwhile it may be [trying another depot](crate::sync::link::choosing).
 
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
 
-use larch_history::{CommitId, MainlineId};
 use tokio::time::Instant;
 
 use crate::Error;
 use crate::sync::link::peer::Peer;
 use crate::sync::link::pulse::Pulse;
 use crate::sync::van::Van;
+use crate::sync::van::progress::Milestones;
 use crate::sync::view::View;
 use crate::sync::waiting::owed::Owed;
 use crate::sync::waiting::patience::{Awaited, Patience, Sign};
 
-/// How far a van has got with a depot.
-#[derive(Clone, Copy)]
-struct Milestones {
-    mainline: MainlineId,
-    downloaded: u64,
-    oldest_untaken: Option<CommitId>,
-    oldest_unmerged: Option<CommitId>,
-}
+/// After so long with no link to a depot, the van may be somewhere else.
+const WAIT_LAPSES_AFTER: Duration = Duration::from_secs(60);
 
-impl Milestones {
-    fn has_advanced(self, before: Milestones, owed: Owed) -> bool {
-        match owed {
-            Owed::SignOfLife | Owed::Fitness(_) | Owed::FirstNews => false,
-            Owed::Route | Owed::Download => {
-                self.mainline != before.mainline || self.downloaded > before.downloaded
-            }
-            Owed::Taking => self.oldest_untaken != before.oldest_untaken,
-            Owed::CatchingUp | Owed::Answer | Owed::Slice => self.mainline != before.mainline,
-            Owed::Merge => self.oldest_unmerged != before.oldest_unmerged,
-        }
-    }
+/// A van's wait for what a depot owes it. It passes from a link that has failed to the next, whichever depot that is to.
+#[derive(Clone)]
+pub struct Wait {
+    patience: Patience,
+    /// At the last look.
+    milestones: Milestones,
+    looked: Instant,
+    reported: Option<Owed>,
 }
 
 impl Van {
@@ -43,34 +35,85 @@ impl Van {
     pub(in crate::sync) async fn mind_depot(&self, depot: &Peer) -> Infallible {
         let mut pulse = Pulse::of(&depot.caller);
         loop {
-            self.until(Some(depot), |view| self.owed_by(depot, view)).await;
-            let (mut patience, mut reported) = (Patience::new(Awaited::Depot, Instant::now()), None);
-            let mut before = self.milestones(depot);
-            while let Some((owed, sign)) = self.look_at(depot, &mut pulse).await {
-                // A depot that only waits for the leader has nothing to be busy with.
-                let is_usual = sign == Sign::Idle && owed == Owed::Merge;
-                let sign = if is_usual { Sign::Busy } else { depot.excusing(sign) };
-                let now = self.milestones(depot);
-                let has_advanced = now.has_advanced(std::mem::replace(&mut before, now), owed);
-                patience.note(Instant::now(), if has_advanced { Sign::Progress } else { sign });
-                depot.state().source.overdue =
-                    (patience.is_wearing_thin() || reported == Some(owed)).then_some(owed);
-                if patience.has_run_out() && reported.replace(owed) != Some(owed) {
-                    self.report_failure("waiting for a depot", &Error::Peer(owed.explain(depot)));
-                }
-                if patience.has_run_out() {
-                    self.update_peer(depot, |state| state.conduct.pass_over(Instant::now()));
-                }
-                // Its next chance begins when it is no longer passed over.
-                if !matches!(owed, Owed::Fitness(_)) && depot.state().conduct.is_passed_over(Instant::now()) {
-                    patience.note(Instant::now(), Sign::Progress);
-                }
+            if depot.state().source.wait.is_none() {
+                self.until(Some(depot), |view| self.owed_by(depot, view)).await;
+                let (looked, milestones) = (Instant::now(), self.milestones(depot));
+                let patience = Patience::new(Awaited::Depot, looked);
+                depot.state().source.wait = Some(Wait { patience, milestones, looked, reported: None });
             }
-            depot.state().source.overdue = None;
-            if reported.is_some() {
-                self.update_peer(depot, |state| state.conduct.forgive());
-            }
+            let is_carrying = pulse.beat().await;
+            self.look_at(depot, is_carrying);
         }
+    }
+
+    /// A new greeting is no progress, so a link to a depot takes over the wait of the last one, if that has failed.
+    pub(in crate::sync) fn take_over_wait(&self, depot: &Arc<Peer>) {
+        if !depot.is_depot() || depot.is_brief || self.is_brief {
+            return;
+        }
+        let earlier = self.state.last_depot.lock().replace(depot.clone());
+        let is_recent = |wait: &Wait| wait.looked.elapsed() < WAIT_LAPSES_AFTER;
+        let Some(earlier) = earlier.filter(|it| {
+            let state = it.state();
+            (it.caller.is_closed() || state.conduct.is_silent)
+                && state.source.wait.as_ref().is_some_and(is_recent)
+        }) else {
+            return;
+        };
+        self.look_at(&earlier, false);
+        let (wait, passed_over_at) = {
+            let state = earlier.state();
+            (state.source.wait.clone(), state.conduct.passed_over_at)
+        };
+        let milestones = self.milestones(depot);
+        let state = &mut *depot.state();
+        state.conduct.passed_over_at = passed_over_at.filter(|_| wait.is_some());
+        state.source.wait = wait.map(|wait| Wait { milestones, ..wait });
+    }
+
+    /// Counts the time since the last look. The wait ends if the depot owes nothing.
+    fn look_at(&self, depot: &Peer, is_carrying: bool) {
+        let Some(mut wait) = depot.state().source.wait.take() else { return };
+        let (owed, now, milestones) =
+            (self.owed_by(depot, &self.view()), Instant::now(), self.milestones(depot));
+        let before = std::mem::replace(&mut wait.milestones, milestones);
+        if wait.reported.is_some() && (owed.is_none() || milestones.has_carried(before)) {
+            wait.reported = None;
+            self.update_peer(depot, |state| state.conduct.forgive());
+        }
+        let Some(owed) = owed else {
+            *self.state.uploaded.lock() = Default::default();
+            return depot.state().source.overdue = None;
+        };
+        let cannot_store = depot.state().conduct.cannot_store;
+        let sign = match owed {
+            Owed::Fitness(_) => Sign::Stopped,
+            _ if milestones.has_advanced(before, owed) => Sign::Progress,
+            Owed::Taking if cannot_store => Sign::Behind,
+            _ if is_carrying => Sign::Traffic,
+            // A depot that only waits for the leader has nothing to be busy with.
+            Owed::Merge => Sign::Busy,
+            _ => depot.excusing(Sign::Idle),
+        };
+        wait.patience.note(now, sign);
+        let overdue = (wait.patience.is_wearing_thin() || wait.reported == Some(owed)).then_some(owed);
+        if wait.patience.has_run_out() {
+            if wait.reported.replace(owed) != Some(owed) {
+                self.report_failure("waiting for a depot", &Error::Peer(owed.explain(depot)));
+            }
+            self.update_peer(depot, |state| state.conduct.pass_over(now));
+        }
+        let state = &mut *depot.state();
+        // Its next chance begins when it is no longer passed over.
+        if !matches!(owed, Owed::Fitness(_)) && state.conduct.was_lately_passed_over(now) {
+            wait.patience.note(now, Sign::Progress);
+        }
+        (state.source.wait, state.source.overdue) = (Some(Wait { looked: now, ..wait }), overdue);
+    }
+
+    /// For how long the van has had neighbours and no depot, whatever has become of their links.
+    pub(super) fn stranded_for(&self) -> Duration {
+        self.state.carriers.lock().stranded_for(Instant::now())
     }
 
     /// Why depots are keeping this van waiting, in sentences for its crew.
@@ -80,30 +123,6 @@ impl Van {
             Some(owed.explain(depot))
         };
         self.peers().iter().filter_map(|depot| explain(depot)).collect()
-    }
-
-    fn milestones(&self, depot: &Peer) -> Milestones {
-        let (view, (downloaded, _)) = (self.view(), self.swarm.progress());
-        let state = depot.state();
-        Milestones {
-            mainline: view.mainline,
-            downloaded,
-            oldest_untaken: state.taker.untaken.iter().copied().find(|id| view.inbox.contains_key(id)),
-            oldest_unmerged: view.due_to_merge(self.replica.name()),
-        }
-    }
-
-    /// Waits for one beat. `None` if the depot then owes nothing.
-    async fn look_at(&self, depot: &Peer, pulse: &mut Pulse) -> Option<(Owed, Sign)> {
-        let is_carrying = pulse.beat().await;
-        let owed = self.owed_by(depot, &self.view())?;
-        let sign = match owed {
-            Owed::Fitness(_) => Sign::Stopped,
-            Owed::Taking if depot.state().conduct.cannot_store => Sign::Behind,
-            _ if is_carrying => Sign::Traffic,
-            _ => Sign::Idle,
-        };
-        Some((owed, sign))
     }
 
     /// The part of [`owed_by`](Van::owed_by) that only a full van has.

@@ -25,7 +25,7 @@ use crate::exchange::stream::Voucher;
 use crate::sync::link::announce::DEPOT_GRACE;
 use crate::sync::link::peer::{Peer, PeerState};
 use crate::sync::link::pulse::BEAT;
-use crate::sync::role::NodeWith;
+use crate::sync::role::{Acting, NodeWith};
 use crate::sync::room::fitting::Tried;
 use crate::sync::van::apply::{Ended, LOOK_EVERY};
 use crate::sync::van::ask_the_way::Way;
@@ -356,7 +356,11 @@ impl Follower {
     /// Comparing trees costs ten times a delta's bytes, so a van asks that of another only with no depot in reach.
     async fn is_last_resort(&self, van: &Peer) -> bool {
         if !self.is_brief && !van.is_brief && self.depots().is_empty() {
-            sleep(DEPOT_GRACE.saturating_sub(van.since.elapsed())).await;
+            let stranded_for = match self.acting() {
+                Acting::Van(own) => own.stranded_for(),
+                Acting::Depot(_) => Duration::ZERO,
+            };
+            sleep(DEPOT_GRACE.saturating_sub(van.since.elapsed().max(stranded_for))).await;
         }
         self.depots().is_empty()
     }

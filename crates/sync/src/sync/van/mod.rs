@@ -9,6 +9,7 @@ mod namesakes;
 mod news;
 mod pace;
 mod pass_on;
+pub(super) mod progress;
 mod receipts;
 mod search;
 mod settle;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 
 use self::carriers::Carriers;
 use self::follow::{Follower, Following};
+use self::progress::Uploaded;
 use crate::sync::link::peer::Peer;
 use crate::sync::repair::own_disk::Borrowings;
 use crate::sync::role::NodeWith;
@@ -38,6 +40,9 @@ pub type Van = NodeWith<VanState>;
 pub struct VanState {
     following: Arc<Following>,
     carriers: Mutex<Carriers>,
+    uploaded: Mutex<Uploaded>,
+    /// The newest link to a depot, which may have closed.
+    last_depot: Mutex<Option<Arc<Peer>>>,
     /// What has been heard and not yet stored.
     underway: Mutex<Underway>,
     pub(in crate::sync) borrowings: Mutex<Borrowings>,
@@ -48,6 +53,8 @@ impl VanState {
         Ok(VanState {
             following: Following::read(replica)?,
             carriers: Mutex::default(),
+            uploaded: Mutex::default(),
+            last_depot: Mutex::default(),
             underway: Mutex::default(),
             borrowings: Mutex::default(),
         })

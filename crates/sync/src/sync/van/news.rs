@@ -24,9 +24,13 @@ impl Van {
             (std::mem::replace(&mut telling.told.is_resting, is_resting) != is_resting).then_some(is_resting);
         telling.offer_all();
         if !telling.news.offers.is_empty() {
-            let untaken = &mut telling.peer.state().taker.untaken;
-            untaken.retain(|id| telling.view.inbox.contains_key(id));
-            untaken.extend(&telling.news.offers);
+            let mut state = telling.peer.state();
+            state.taker.untaken.retain(|id| telling.view.inbox.contains_key(id));
+            state.taker.untaken.extend(&telling.news.offers);
+            drop(state);
+            // What it took on an earlier link is offered only in case it has been restored since.
+            let uploaded = self.state.uploaded.lock();
+            telling.news.offers.sort_by_cached_key(|id| uploaded.has_taken(telling.peer.name(), id));
         }
         self.offer_found(telling, |_| true);
     }
@@ -81,7 +85,10 @@ impl Van {
     /// Notes the commits that `peer` says it has taken, and how long its mainline is.
     pub(in crate::sync) fn hear_progress(&self, peer: &Peer, taken: Vec<CommitId>) {
         self.state.carriers.lock().note_taken(peer.name(), &taken);
-        taken.iter().for_each(|id| _ = peer.state().taker.untaken.remove(id));
+        for id in &taken {
+            peer.state().taker.untaken.remove(id);
+            self.note_taken(peer, id);
+        }
         let (view, commits) = (self.view(), peer.state().commits());
         let mut heard = self.state.underway.lock();
         heard.note_mainline(Ahead { peer: peer.name().into(), commits });

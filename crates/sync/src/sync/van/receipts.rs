@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use larch_history::MainlineId;
+use larch_history::{CommitId, MainlineId};
 use tokio::time::{sleep, timeout};
 
 use crate::exchange::receipt::{Answer, Finding, Naming, Question, Receipt};
 use crate::sync::link::message::{Request, ask};
+use crate::sync::link::offering::FIRST_PAGE;
 use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::van::Van;
 use crate::sync::view::View;
@@ -47,9 +48,14 @@ impl Van {
         let ready = self.until(None, |view| {
             let peer = self.way_to_depot(lot).filter(|_| !view.has_saves())?;
             // Asking for the newest hurries a depot's merging, so a van first takes all that it knows of.
-            let is_ready = goal == Goal::Delivered
-                || view.due_to_merge(self.replica.name()).is_none()
-                    && has_caught_up(&peer, view, &mut first_heard);
+            let is_ready = match goal {
+                // A question lists the unmerged commits, so a long one would keep them off a link that drops.
+                Goal::Delivered => view.own.len() <= FIRST_PAGE || !has_yet_to_take(&peer, &view.own),
+                Goal::Current => {
+                    view.due_to_merge(self.replica.name()).is_none()
+                        && has_caught_up(&peer, view, &mut first_heard)
+                }
+            };
             is_ready.then(|| (view.tickets.open(goal).unwrap_or(turn), peer))
         });
         let (ticket, peer) = tokio::select! { biased;
@@ -166,6 +172,11 @@ impl Van {
         let ways = ways.into_iter().min_set_by_key(|peer| rank(peer));
         ways.get(usize::from(lot).checked_rem(ways.len())?).cloned()
     }
+}
+
+fn has_yet_to_take(peer: &Peer, commits: &[CommitId]) -> bool {
+    let state = peer.state();
+    commits.iter().rev().any(|id| state.taker.untaken.contains(id))
 }
 
 /// Lower is better: a depot, unless it is passed over.

@@ -27,11 +27,10 @@ impl Van {
             return Err(error);
         }
         let is_level = peer.state().mainline() == self.view().mainline;
-        let may_need_copies = peer.lacks_some_of(&self.view())
-            || !self.view().inbox.is_empty()
-            || !self.sought_upstream().is_empty();
-        if is_at_depot && (!is_level || may_need_copies) {
-            if may_need_copies {
+        let (has_unmerged, is_seeking) = (!self.view().inbox.is_empty(), !self.sought_upstream().is_empty());
+        if is_at_depot && (!is_level || has_unmerged || is_seeking) {
+            // A depot with this van's mainline has its merged commits, or names those that it has lost.
+            if is_seeking || !is_level && (has_unmerged || peer.lacks_some_of(&self.view())) {
                 self.offer_everything(peer).await?;
             }
             self.round(peer).await?;

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use crate::exchange::step::Step;
 use crate::exchange::stream::Voucher;
+use crate::sync::van::failover::Wait;
 use crate::sync::waiting::owed::Owed;
 
 /// The peer as a source of mainline.
@@ -20,6 +21,7 @@ pub struct Source {
     pub(super) out_of_reach: Option<(MainlineId, Instant)>,
     /// What it has owed for long enough to tell the crew of.
     pub(super) overdue: Option<Owed>,
+    pub(super) wait: Option<Wait>,
 }
 
 /// The peer as a taker of commits.
@@ -27,6 +29,10 @@ pub struct Source {
 pub struct Taker {
     /// Commits that it was offered, and has not said that it holds.
     pub(super) untaken: BTreeSet<CommitId>,
+    /// How often it has asked for or taken something new.
+    pub(super) advances: u64,
+    /// The link's bytes when it first asked for a piece or a subtree.
+    pub(super) sent_at_first_call: Option<u64>,
     /// Commits whose upload may have begun: those from before the link opened, and those pushed on it.
     pub(super) maybe_begun: BTreeSet<CommitId>,
 }

@@ -27,7 +27,7 @@ pub struct Conduct {
     pub has_unnoted_refusal: bool,
     /// When either end was last working on what the other waits for.
     busy_at: Option<Instant>,
-    passed_over_at: Option<Instant>,
+    pub passed_over_at: Option<Instant>,
     /// What it has yet to be told of this end.
     untold_work: bool,
     untold_failure: bool,
@@ -68,9 +68,11 @@ impl Conduct {
         self.passed_over_at = None;
     }
 
+    pub fn was_lately_passed_over(&self, now: Instant) -> bool {
+        self.passed_over_at.is_some_and(|at| now - at < PASSED_OVER_FOR)
+    }
+
     pub fn is_passed_over(&self, now: Instant) -> bool {
-        self.is_silent
-            || self.fitness >= Fitness::Slow
-            || self.passed_over_at.is_some_and(|at| now - at < PASSED_OVER_FOR)
+        self.is_silent || self.fitness >= Fitness::Slow || self.was_lately_passed_over(now)
     }
 }

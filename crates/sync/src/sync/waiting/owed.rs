@@ -17,11 +17,13 @@ pub enum Owed {
     /// It says so of itself, and little can come until that ends.
     Fitness(Fitness),
     FirstNews,
+    /// From a van that stands in for a depot.
+    WayToDepot,
     Route,
     Download,
     /// Word that it holds the commits that it was offered.
     Taking,
-    /// A mainline with all of the van's own, or of the other depots'.
+    /// A mainline with all of the member's own, or of the other depots'.
     CatchingUp,
     /// A mainline with the crew's work in it.
     Merge,
@@ -37,6 +39,7 @@ impl Owed {
             Owed::SignOfLife => "does not answer pings",
             Owed::Fitness(fitness) => return format!("{} says that {fitness}", depot.name()),
             Owed::FirstNews => "is linked, but has not said what it has",
+            Owed::WayToDepot => "has no way to a depot",
             Owed::Route | Owed::Download => "has a later mainline, but is not sending it",
             Owed::Taking if depot.state().conduct.cannot_store => "cannot store the work that it is sent",
             Owed::Taking => "has not taken the work that it was offered",
@@ -65,6 +68,8 @@ impl Van {
             if done < wanted { Some(Owed::Download) } else { self.owed_to_a_van(depot, view, is_unmerged) }
         } else if depot.caller.longest_wait() > depot.caller.round_trip() + PROMPT {
             Some(Owed::Answer)
+        } else if depot.state().lacks_slice {
+            Some(Owed::CatchingUp)
         } else {
             is_unmerged.then_some(Owed::Slice)
         }

@@ -257,12 +257,13 @@ impl Replica {
         errand: impl AsyncFnOnce(Node, Link) -> Result<T>,
     ) -> Result<T> {
         let (node, link) = (Node::brief(self, observer)?, dialling.await?);
-        node.note_reached(address.into(), &link.peer).await;
+        let key = link.peer;
         let done = tokio::select! { biased;
             done = errand(node.clone(), link) => done,
             never = node.keep_reporting(Vec::new) => match never {},
         };
         node.swarm.put_away().await;
+        node.note_reached(address.into(), key).await;
         node.note_visit();
         done
     }
@@ -323,7 +324,14 @@ fn clone_by_dialling(
     let dir = absolute(dir)?;
     block_on(Visits::make(address, async |visits| {
         let connect = async |key: SecretKey| visits.link_patiently(&key).await;
-        clone_holding(holding, Environment::default(), &dir, invitation, options.clone(), connect).await
+        let cloning =
+            clone_holding(holding, Environment::default(), &dir, invitation, options.clone(), connect);
+        let replica = cloning.await?;
+        if let Some(source) = visits.last_met() {
+            // A failure here must not fail a finished clone.
+            _ = replica.note_depot_at(address, source);
+        }
+        Ok(replica)
     }))
 }
 

@@ -11,6 +11,7 @@ use larch_trust::SecretKey;
 use parking_lot::Mutex;
 
 use crate::sync::link::dialling::Alternatives;
+use crate::sync::link::peer::Peer;
 use crate::sync::{Event, Node};
 use crate::{Error, Result};
 
@@ -80,15 +81,17 @@ impl Alternatives for Route {
     }
 
     async fn dial(&self, (name, turn): Address) -> Result<Link> {
-        let Routes { node, key, .. } = &self.shared;
         let dialler = self.diallers.lock().get(&name).cloned().ok_or(larch_net::Error::NoOtherAddress)?;
-        let link = dialler.dial(turn, key).await?;
-        if self.given.contains(&name) {
-            node.note_reached(name, &link.peer).await;
-        } else if node.depot_with(&link.peer).is_none() {
+        Ok(dialler.dial(turn, &self.shared.key).await?)
+    }
+
+    async fn accept(&self, (name, _): &Address, peer: &Peer) -> Result<()> {
+        if self.given.contains(name) {
+            self.shared.node.note_reached(name.clone(), peer.certificate.key()).await;
+        } else if !peer.is_depot() {
             return Err(Error::Invalid("this is no longer a depot's address".into()));
         }
-        Ok(link)
+        Ok(())
     }
 
     fn note(&self, address: &Address, failure: Option<&Error>) {

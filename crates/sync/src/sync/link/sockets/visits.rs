@@ -71,6 +71,10 @@ impl Visits {
         }
     }
 
+    pub fn last_met(&self) -> Option<PublicKey> {
+        self.met.last().copied()
+    }
+
     /// For an errand that has gone too far to start again.
     pub fn make_this_the_last(&mut self) {
         self.current = None;

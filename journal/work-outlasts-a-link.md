@@ -1,0 +1,46 @@
+# Work outlasts a link
+
+Links that drop are the fleet's usual case, and every test of them had one depot. With four, an upload over a link that was cut every 200 KB took 4.0 times its bytes, and a download of 9 s did not end in 330.
+Patience, progress and the choice of a depot all began again with each link. The rules are in [failover](../docs/design/failover.md#links-that-drop) and [links](../docs/design/links.md#who-is-offered-a-commit).
+
+## Where to dial after a link has ended
+
+Only the last was built. The others were reasoned about.
+
+| Option | Why not |
+|---|---|
+| The next depot, as before | Its pieces and its direct step stay behind |
+| Always the same depot | A path that stalls after each greeting holds the van for ever |
+| The same depot if that link moved work | One link that is cut before its first piece loses the lot. So does a depot that needs longer to make a step than a link lasts |
+| **The same depot once work has moved there, until a patience that outlasts links runs out** | |
+
+A depot that closes a link on purpose is still left at once, so a link now says whether its path failed.
+
+A radio that drops sends no reset. That link goes silent, and the trial of another depot then began the upload again. The member now dials its own depot beside the next, and its own has a quarter of a second's precedence. That is all that a depot which is really lost costs.
+
+## What counts as an upload's progress
+
+| Option | Why not |
+|---|---|
+| Bytes sent | A stalled link swallows a window of them each time |
+| Bytes that TCP has acknowledged | A proxy, or a frozen peer's kernel, acknowledges too |
+| The depot reports what it has stored | More bytes on every night |
+| **The depot asks for something that it has not asked for before** | |
+
+It asks for further pieces only as earlier ones arrive. The first version counted any new request, and so each link's first window too. That renewed the deadline twice at each depot, and a van with a stalling link took 59 to 89 s to deliver through its neighbour.
+A request now counts only after a piece has been sent, or as the new start of a later link.
+
+## Offers
+
+| Option | Why not |
+|---|---|
+| Several short messages | Offers have precedence over commits, and the buffers of a far link hold 150 KB, so all would still go first |
+| A window that taken commits open | Commits that are refused would close it for good |
+| **The receiver asks for each page** | |
+
+A request also gets the usual deadline, so a sender that hangs between two pages ends a `sync`. A `sync` waits for the last page, and so still merges everything in one round.
+
+## Addresses
+
+Two proposals were left out. One was to dial a depot's own address even when a `--peer` leads to that depot. The other was to let learned depots stand in for a `--peer` that has never answered.
+Both would take a van round the proxy, tunnel or neighbour that its operator chose, whenever that is down for a moment.
