@@ -50,7 +50,7 @@ async fn plaintext_is_refused_and_idle_sockets_hold_up_nobody() {
 #[tokio::test]
 async fn silent_callers_that_hold_every_socket_make_way() {
     let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let listener = Listener::on(Box::new(socket), &key(1), 8).unwrap();
+    let listener = Listener::on(Box::new(socket), &key(1), tokio::sync::Semaphore::new(8).into()).unwrap();
     let address = listener.local_addr().to_string();
     let mut silent = Vec::new();
     for _ in 0..20 {

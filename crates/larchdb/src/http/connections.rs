@@ -19,6 +19,7 @@ use super::turns::Turn;
 pub const MOST_CONNECTIONS: usize = 1024;
 /// A socket, and the four descriptors of a runtime.
 const DESCRIPTORS_WITH_REACTOR: usize = 5;
+pub const MOST_DESCRIPTORS: usize = MOST_CONNECTIONS * DESCRIPTORS_WITH_REACTOR;
 /// A socket, and a file that its request reads.
 const DESCRIPTORS_WITHOUT: usize = 2;
 /// Its own, and one for a stream or a file.

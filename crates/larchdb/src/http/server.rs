@@ -15,7 +15,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::connections::{Connections, MOST_CONNECTIONS, Seat, THREADS_EACH};
+use super::connections::{Connections, MOST_CONNECTIONS, MOST_DESCRIPTORS, Seat, THREADS_EACH};
 use super::room::Room;
 use super::{TlsFiles, Token, api, conversation, metrics, upload};
 use crate::sync::{Event, Node};
@@ -140,8 +140,9 @@ fn listen(runtime: &Runtime, address: SocketAddr) -> std::io::Result<ParentOnly<
 }
 
 async fn accept(listener: ParentOnly<TcpListener>, tls: Option<TlsAcceptor>, shared: Arc<Shared>) {
+    let (descriptors, _kept_from_links) = descriptors::for_http(MOST_DESCRIPTORS);
     let (mut connections, all) =
-        (JoinSet::new(), Arc::new(Connections::within(descriptors::for_one_listener(), threads::room() / 2)));
+        (JoinSet::new(), Arc::new(Connections::within(descriptors, threads::room() / 2)));
     loop {
         tokio::select! { biased;
             () = shared.stopped() => break,

@@ -224,6 +224,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("request roots", encode(&Request::Roots { is_for_ledger: true })),
         ("request holds", encode(&Request::Holds { among: vec![from, to] })),
         ("request settle", encode(&Request::Settle)),
+        ("request offers", encode(&Request::Offers)),
         ("request history", encode(&Request::History { key: key(1).into(), after: None })),
         ("request write", encode(&Request::Write { id, key: key(1).into(), part: 2 })),
         (

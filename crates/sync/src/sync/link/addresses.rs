@@ -136,10 +136,9 @@ impl Node {
         let place = |name: &str| larch_records::encoding::digest("order", &(self.replica.name(), name));
         let (first, rest) = given.split_at(1);
         let home = view.depots.at(&first[0]);
-        // An address that is not known for a depot's may be a last resort, such as a van.
-        let rest = rest.iter().sorted_by_cached_key(|address| match view.depots.at(address) {
-            Some(name) => (false, (Some(name) != home).then(|| place(name))),
-            None => (true, None),
+        let rest = rest.iter().sorted_by_cached_key(|address| {
+            let name = view.depots.at(address);
+            (name != home || name.is_none()).then(|| place(name.unwrap_or(address)))
         });
         let told = view.depots.told(&view.roster);
         let learned = (told.map(|(label, address)| (KnownDepots::depot_of(label), label, address))).filter(

@@ -75,6 +75,7 @@ impl Node {
         let until_there_is_a_choice = || self.until(None, |_| (alternatives.list().len() > 1).then_some(()));
         let start = |Opened { address, peer, link }| {
             let (depot, begun) = (peer.clone(), member.milestones(&peer));
+            peer.state().stands_in = !peer.is_depot() && alternatives.prefers_a_depot_to(&address);
             let talk = async move {
                 let watching = async {
                     until_there_is_a_choice().await;
@@ -88,6 +89,7 @@ impl Node {
         let (mut tried, mut has_tried_in_silence) = (address.clone(), false);
         loop {
             dialling.home.take_if(|home| *home != address);
+            dialling.lost_round_trip = None;
             let next_try = async {
                 dialling.remember().await;
                 until_there_is_a_choice().await;
@@ -99,8 +101,8 @@ impl Node {
                 let mut order = alternatives.list();
                 let next = order.iter().position(|it| *it == tried).map_or(0, |place| place + 1);
                 order.rotate_left(next);
-                dialling.round_trip = Some(peer.caller.round_trip());
                 let was_silent = is_silent();
+                dialling.lost_round_trip = was_silent.then(|| peer.caller.round_trip());
                 dialling.note_silence(&address, was_silent);
                 // The silence may be that of the member's own radio, and then a new link to the same depot is best.
                 let is_worth_it = was_silent && member.has_served(&peer, begun);
@@ -122,7 +124,6 @@ impl Node {
                 Ok(opened) => opened,
                 Err(error) => {
                     dialling.note_silence(&address, peer.state().conduct.is_silent);
-                    dialling.round_trip = Some(peer.caller.round_trip());
                     let goes_back = member.goes_back_to(&peer, begun, stay, dialling.home.is_some());
                     dialling.home = goes_back.then(|| address.clone());
                     let has_carried = member.milestones(&peer).has_carried(begun);
@@ -156,6 +157,13 @@ impl Node {
             has_tried_in_silence = false;
             stay.patience.note(Instant::now(), Sign::Progress);
         }
+    }
+}
+
+impl Peer {
+    fn is_a_last_resort(&self) -> bool {
+        let state = self.state();
+        state.stands_in || state.distance == Some(UNREACHED)
     }
 }
 
@@ -212,7 +220,7 @@ impl Van {
             Some(Owed::SignOfLife)
         } else if fitness >= Fitness::Lagging {
             Some(Owed::Fitness(fitness))
-        } else if depot.state().distance == Some(UNREACHED) {
+        } else if depot.is_a_last_resort() {
             Some(Owed::WayToDepot)
         } else {
             let is_cut_off = fitness == Fitness::CutOff;

@@ -1,7 +1,7 @@
 //! Opening a link to one of several alternatives, such as a member's depots.
 //!
-//! Dials are cheap, so an address that is silent or refuses never holds up the others. Greetings are dear, so one
-//! runs at a time unless it drags on.
+//! An address that is silent or refuses never holds up the others for long. But depots that are all slow to answer must
+//! not be dialled harder, so the waits grow, and one greeting runs at a time unless it drags on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -22,8 +22,11 @@ use crate::{Error, Result};
 const FIRST_REDIAL: Duration = Duration::from_millis(200);
 /// A van should notice within seconds that its depot is in reach, and a failed dial costs little.
 const LAST_REDIAL: Duration = Duration::from_secs(3);
-/// Three round trips of the longest path. The first address then gets company, and each further one after half as long.
+/// Three round trips of the longest path.
 const DIAL_NEXT_AFTER: Duration = Duration::from_secs(2);
+/// So many addresses may be those of one lost region. Beyond them the wait doubles with each.
+const MAY_BE_LOST: u32 = 3;
+const SHORTEST_WAIT: Duration = Duration::from_millis(500);
 /// This doubles with each greeting under way, so a crowd adds little to depots that are all busy.
 const GREET_NEXT_AFTER: Duration = Duration::from_secs(4);
 /// When a radio comes up all dials get through at once, and the preferred one should win.
@@ -39,6 +42,10 @@ pub(in crate::sync) trait Alternatives {
     /// The preferred first. It may change at any time.
     fn list(&self) -> Vec<Self::Address>;
     async fn dial(&self, address: Self::Address) -> Result<Link>;
+    /// Whether a van at that address is only a last resort.
+    fn prefers_a_depot_to(&self, _: &Self::Address) -> bool {
+        false
+    }
     /// The last word on a peer that has been admitted to the fleet.
     async fn accept(&self, _: &Self::Address, _: &Peer) -> Result<()> {
         Ok(())
@@ -82,8 +89,8 @@ pub(super) struct Dialling<'a, A: Alternatives> {
     silent: BTreeSet<A::Address>,
     /// Where work last moved, for as long as that peer is worth going back to. It comes first in every sweep.
     pub home: Option<A::Address>,
-    /// Of the last link.
-    pub round_trip: Option<Duration>,
+    /// While it replaces a link that has gone silent: that link's round trip. Others nearby may be lost too.
+    pub lost_round_trip: Option<Duration>,
     /// The wait between two sweeps over all the alternatives.
     pause: Duration,
 }
@@ -107,8 +114,8 @@ impl Node {
 
     pub(in crate::sync) async fn keep_linked_among(&self, alternatives: &impl Alternatives) -> Infallible {
         let (rests, silent) = (Rests::default(), alternatives.silent());
-        let (home, round_trip, pause) = (None, None, FIRST_REDIAL);
-        let mut dialling = Dialling { node: self, alternatives, rests, silent, home, round_trip, pause };
+        let (home, lost_round_trip, pause) = (None, None, FIRST_REDIAL);
+        let mut dialling = Dialling { node: self, alternatives, rests, silent, home, lost_round_trip, pause };
         let (mut first_sweep, mut stalls, mut stay) = (alternatives.list(), 0, Stay::new());
         loop {
             let opened = dialling.open_any(first_sweep, None).await;
@@ -148,7 +155,7 @@ impl<A: Alternatives> Dialling<'_, A> {
         // In the order of preference, which for the first sweep is its own.
         let (mut order, mut stages) = (first_sweep, BTreeMap::<A::Address, Stage>::new());
         let mut swept = BTreeSet::from_iter(alternatives.list().into_iter().filter(|it| !order.contains(it)));
-        let (mut newest, mut dial_at, mut sweep_at) = (None, Instant::now(), None);
+        let (mut newest, mut dial_at, mut sweep_at, mut has_greeted) = (None, Instant::now(), None, false);
         loop {
             let now = Instant::now();
             if sweep_at.take_if(|at| *at <= now).is_some() {
@@ -164,6 +171,14 @@ impl<A: Alternatives> Dialling<'_, A> {
                     && let Some(Stage::Answered(mut link, _)) =
                         stages.insert(address.clone(), Stage::Greeting(now))
                 {
+                    // Each would cost its depot a socket, and the start of a greeting.
+                    if !std::mem::replace(&mut has_greeted, true) {
+                        self.note_unanswered(&order, &stages, &address);
+                        dials.clear();
+                        for (other, _) in stages.extract_if(.., |it, _| *it != address) {
+                            swept.remove(&other);
+                        }
+                    }
                     greetings.push(async move {
                         let greeting = async {
                             let peer = node.greet(&mut link).await?;
@@ -204,8 +219,7 @@ impl<A: Alternatives> Dialling<'_, A> {
             let (address, error, link) = tokio::select! { biased;
                 Some((address, greeted, link)) = greetings.next() => match greeted {
                     Ok(peer) => {
-                        let before = order.into_iter().take_while(|it| *it != address);
-                        self.silent.extend(before.filter(|it| matches!(stages.get(it), Some(Stage::Dialling))));
+                        self.note_unanswered(&order, &stages, &address);
                         alternatives.note(&address, None);
                         return Opened { address, peer, link };
                     }
@@ -224,11 +238,22 @@ impl<A: Alternatives> Dialling<'_, A> {
             tracing::debug!(%error, "no link was opened");
             alternatives.note(&address, Some(&error));
             stages.remove(&address);
-            if newest.as_ref() == Some(&address) {
+            if newest.as_ref() == Some(&address) || stages.is_empty() {
                 dial_at = Instant::now();
             }
             self.rests.note(address, Instant::now(), jitter, &error, link);
         }
+    }
+
+    /// Those that were preferred to the one that has `answered`.
+    fn note_unanswered(
+        &mut self,
+        order: &[A::Address],
+        stages: &BTreeMap<A::Address, Stage>,
+        answered: &A::Address,
+    ) {
+        let before = order.iter().take_while(|it| *it != answered);
+        self.silent.extend(before.filter(|it| matches!(stages.get(it), Some(Stage::Dialling))).cloned());
     }
 
     /// Notes whether a peer that is linked has stopped answering.
@@ -247,16 +272,16 @@ impl<A: Alternatives> Dialling<'_, A> {
             return Duration::ZERO;
         }
         let awaited = stages.keys().filter(|it| !self.silent.contains(it)).count() as u32;
-        self.allowance(address, DIAL_NEXT_AFTER / (1 + awaited.min(1)))
+        // Devices are the crowd.
+        let is_hasty = awaited > 0 && !self.node.slicing.is_device();
+        match awaited.checked_sub(MAY_BE_LOST) {
+            Some(beyond) => DIAL_NEXT_AFTER * (2 << beyond.min(2)),
+            None => self.unless_some_are_lost(DIAL_NEXT_AFTER / (1 + u32::from(is_hasty))),
+        }
     }
 
-    /// The preferred address, and the one where work moved, are worth waiting `longest` for, even over a lost packet.
-    /// Any other is as good as the next, and gets only the time that a handshake takes.
-    fn allowance(&self, address: &A::Address, longest: Duration) -> Duration {
-        let is_first =
-            self.home.as_ref() == Some(address) || self.alternatives.list().first() == Some(address);
-        let handshake = self.round_trip.filter(|_| !is_first).map(|it| 3 * it);
-        handshake.map_or(longest, |it| it.clamp(PRECEDENCE / 4, longest))
+    fn unless_some_are_lost(&self, usual: Duration) -> Duration {
+        self.lost_round_trip.map_or(usual, |it| usual.min(SHORTEST_WAIT.max(3 * it)))
     }
 
     /// The preferred of the addresses that have answered, and until when it gives way to a dial of a better one.
@@ -270,7 +295,7 @@ impl<A: Alternatives> Dialling<'_, A> {
             Stage::Answered(_, at) => Some((address.clone(), *at + precedence)),
             Stage::Dialling => {
                 let longest = PRECEDENCE / if self.silent.contains(address) { 4 } else { 1 };
-                precedence = precedence.max(self.allowance(address, longest));
+                precedence = precedence.max(self.unless_some_are_lost(longest));
                 None
             }
             Stage::Greeting(_) => None,

@@ -62,6 +62,8 @@ pub struct PeerState {
     /// The heads that led up to it, one after another, whose parcels the peer had.
     pub earlier_heads: VecDeque<Step>,
     pub distance: Option<u8>,
+    /// Whether it is a van that was dialled for want of a depot.
+    pub stands_in: bool,
     pub calls: crate::sync::report::sharing::CallsAsked,
     /// Its word of what two depots have, until that is stored.
     pub mirrored: Option<Mirrored>,

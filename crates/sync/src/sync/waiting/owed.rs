@@ -39,7 +39,7 @@ impl Owed {
             Owed::SignOfLife => "does not answer pings",
             Owed::Fitness(fitness) => return format!("{} says that {fitness}", depot.name()),
             Owed::FirstNews => "is linked, but has not said what it has",
-            Owed::WayToDepot => "has no way to a depot",
+            Owed::WayToDepot => "is no depot",
             Owed::Route | Owed::Download => "has a later mainline, but is not sending it",
             Owed::Taking if depot.state().conduct.cannot_store => "cannot store the work that it is sent",
             Owed::Taking => "has not taken the work that it was offered",

@@ -79,7 +79,7 @@ impl Node {
             let socket = resolve(address)
                 .and_then(|found| ports::listen(found, larch_net::BACKLOG))
                 .map_err(|cause| larch_net::Error::Listen { address: address.clone(), cause })?;
-            let listener = Listener::on(socket, &key, descriptors::for_one_listener())?;
+            let listener = Listener::on(socket, &key, descriptors::for_links())?;
             if let Some(interface) = &options.discover {
                 let nonce = Hash((self.replica.environment().random)());
                 let discovery = Discovery::start(interface, listener.local_addr(), nonce)?;

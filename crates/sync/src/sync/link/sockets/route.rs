@@ -85,6 +85,11 @@ impl Alternatives for Route {
         Ok(dialler.dial(turn, &self.shared.key).await?)
     }
 
+    fn prefers_a_depot_to(&self, (name, _): &Address) -> bool {
+        let known = &self.shared.node.view().depots;
+        self.given.first() != Some(name) && self.given.iter().any(|it| known.at(it).is_some())
+    }
+
     async fn accept(&self, (name, _): &Address, peer: &Peer) -> Result<()> {
         if self.given.contains(name) {
             self.shared.node.note_reached(name.clone(), peer.certificate.key()).await;
