@@ -1,8 +1,9 @@
 //! Room that is set aside, so that a full disk can still be collected.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{self, ThreadId};
+
+use parking_lot::Mutex;
 
 use crate::directory::Directory;
 use crate::usage::segment_sizes;
@@ -17,51 +18,78 @@ pub(crate) struct Reserve {
     pub directory: Directory,
     pub options: Options,
     /// While there are any, this process does not top the reserve up.
-    borrowers: Arc<AtomicUsize>,
+    loans: Arc<Mutex<Vec<Loan>>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Loan {
+    /// The only thread that may use the room. `None` is any in this process.
+    thread: Option<ThreadId>,
+    bytes: u64,
 }
 
 impl Store {
     /// Frees most of the room that is kept for collection, for this process to use until the result is dropped.
     /// It is for small work that must be done on a full disk. Whatever that leaves is then set aside again.
     pub fn borrow_reserve(&self) -> Result<BorrowedRoom> {
+        self.lend_reserve_to(None)
+    }
+
+    /// The same for this thread alone, so that writers who keep retrying cannot take the room for good.
+    pub fn borrow_reserve_for_this_thread(&self) -> Result<BorrowedRoom> {
+        self.lend_reserve_to(Some(thread::current().id()))
+    }
+
+    fn lend_reserve_to(&self, thread: Option<ThreadId>) -> Result<BorrowedRoom> {
         let reserve = &self.core.log.reserve;
         let file = reserve.directory.open(RESERVE, Access::Create)?;
+        let mut loans = reserve.loans.lock();
         let released = Released::down_to(file, reserve.least() / 4)?;
-        reserve.borrowers.fetch_add(1, SeqCst);
-        Ok(BorrowedRoom { borrowers: reserve.borrowers.clone(), released })
+        let loan = Loan { thread, bytes: released.size };
+        loans.push(loan);
+        Ok(BorrowedRoom { loans: reserve.loans.clone(), loan, released: Some(released) })
     }
 }
 
 /// See [`Store::borrow_reserve`].
 #[must_use = "the room is set aside again at once if this is not kept"]
 pub struct BorrowedRoom {
-    borrowers: Arc<AtomicUsize>,
-    released: Released,
+    loans: Arc<Mutex<Vec<Loan>>>,
+    loan: Loan,
+    released: Option<Released>,
 }
 
 impl BorrowedRoom {
     /// About how many bytes must be free when this is dropped, for the reserve to be whole again.
     pub fn bytes(&self) -> u64 {
-        self.released.size
+        self.loan.bytes
     }
 }
 
 impl Drop for BorrowedRoom {
     fn drop(&mut self) {
-        self.borrowers.fetch_sub(1, SeqCst);
+        let mut loans = self.loans.lock();
+        drop(self.released.take());
+        if let Some(at) = loans.iter().position(|it| *it == self.loan) {
+            loans.swap_remove(at);
+        }
     }
 }
 
 impl Reserve {
     pub fn new(directory: &Directory, options: Options) -> Reserve {
-        Reserve { directory: directory.clone(), options, borrowers: Arc::default() }
+        Reserve { directory: directory.clone(), options, loans: Arc::default() }
     }
 
     /// Makes the reserve fit for `added` more bytes of data. Writers call this before they take room,
     /// so that they, and not the collector, are the ones who find the disk full.
     pub fn provide_for(&self, added: u32) -> Result<()> {
-        if self.borrowers.load(SeqCst) > 0 {
-            return Ok(());
+        let loans = self.loans.lock().clone();
+        if !loans.is_empty() {
+            let is_lent_here = loans.iter().any(|it| it.thread.is_none_or(|it| it == thread::current().id()));
+            let needed = loans.iter().map(|it| it.bytes).sum::<u64>() + u64::from(added);
+            let may_write = is_lent_here || self.directory.disk.free_bytes(&self.directory.root)? >= needed;
+            return if may_write { Ok(()) } else { Err(Error::Full) };
         }
         let file = self.directory.open(RESERVE, Access::Create)?;
         let (least, most) = (self.least(), self.most());
@@ -85,7 +113,7 @@ impl Reserve {
     pub fn refit(&self, freed: u64) -> Result<()> {
         let Reserve { directory, options, .. } = self;
         let free = directory.disk.free_bytes(&directory.root)?;
-        if free >= self.most() + freed || self.borrowers.load(SeqCst) > 0 {
+        if free >= self.most() + freed || !self.loans.lock().is_empty() {
             return Ok(());
         }
         let (size, segments) = (directory.size(RESERVE)?.unwrap_or(0), segment_sizes(directory)?);

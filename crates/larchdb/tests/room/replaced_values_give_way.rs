@@ -1,6 +1,8 @@
 //! A van keeps the values that its saves replaced until mainline has their commit. They then give way to new work.
 #![allow(clippy::unwrap_used)]
 
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
 use larch_store::MemoryDisk;
 use larchdb::{Edit, ErrorKind, Replica};
 
@@ -53,15 +55,20 @@ fn once_they_are_in_mainline() {
 
 #[test]
 fn although_they_went_as_trees_for_want_of_room() {
-    let fleet = Fleet::with_keys(3).without_review();
-    let (van, disk) = van_with_replaced_values(&fleet);
-    // That is too little for the commit's delta, and enough that nothing gives way yet.
-    leave_free(&disk, 24 * MIB);
-    fleet.sync(&van);
-    leave_free(&disk, 0);
-    let store = larch_store::Store::open(std::sync::Arc::new(disk.clone()), van.dir()).unwrap();
-    assert!(store.session().unwrap().scan(b"pin/serve/").next().is_some(), "no tree was served");
-    assert_has_room_again(&van);
+    // Pinning served trees may fail on a tight disk. Every round must free the room, and one must have had a pin.
+    let was_pinned = |_| {
+        let fleet = Fleet::with_keys(3).without_review();
+        let (van, disk) = van_with_replaced_values(&fleet);
+        // That is too little for the commit's delta, and enough that nothing gives way yet.
+        leave_free(&disk, 24 * MIB);
+        fleet.sync(&van);
+        leave_free(&disk, 0);
+        let store = larch_store::Store::open(std::sync::Arc::new(disk.clone()), van.dir()).unwrap();
+        let was_pinned = store.session().unwrap().scan(b"pin/serve/").next().is_some();
+        assert_has_room_again(&van);
+        was_pinned
+    };
+    assert!((0..5).any(was_pinned), "no tree was served");
 }
 
 #[test]
@@ -107,4 +114,25 @@ fn a_mainline_that_cannot_fit_leaves_the_reserve_for_the_next_try() {
     fleet.sync(&fleet.van("second-witness"));
     fleet.sync(&van);
     assert_has_room_again(&van);
+}
+
+#[test]
+fn although_a_program_on_a_served_van_keeps_retrying_its_saves() {
+    for free in [0, MIB / 2] {
+        let fleet = Fleet::with_keys(3).without_review();
+        let (van, disk) = van_with_replaced_values(&fleet);
+        leave_free(&disk, free);
+        let seed = AtomicUsize::new(300);
+        let save = || home(&van).put("track", noise(seed.fetch_add(1, SeqCst), 200_000)).is_ok();
+        while save() {}
+        let _served = serve(&van, &[&fleet.served.address]);
+        let retry = || {
+            eventually("mainline comes", || {
+                save();
+                main_of(&van).get("photo").unwrap().is_some()
+            });
+        };
+        std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(retry)));
+        eventually("the van has room again", || home(&van).put("next day", noise(200, 3 * MIB)).is_ok());
+    }
 }

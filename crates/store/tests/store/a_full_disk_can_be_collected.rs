@@ -97,3 +97,21 @@ fn what_a_borrower_left_is_paid_back_before_writers_get_room() {
     store.collect().unwrap();
     assert!(reserved() > before / 2, "{} of {before}", reserved());
 }
+
+#[test]
+fn room_that_one_thread_has_borrowed_is_of_no_use_to_another() {
+    let disk = MemoryDisk::new();
+    let store = Store::create(Arc::new(disk.clone()), Path::new(DIR)).unwrap();
+    (0..12).for_each(|n| _ = save(&store, &format!("tag/{n}"), &entries(0..6000, n)).unwrap());
+    disk.set_capacity(Some(disk.used_bytes()));
+    let saves = |first| {
+        (first..first + 100).take_while(|n| save(&store, "head", &entries(0..600, *n)).is_ok()).count()
+    };
+    let by_another_thread = |first| std::thread::scope(|scope| scope.spawn(|| saves(first)).join().unwrap());
+    saves(100);
+    let _room = store.borrow_reserve_for_this_thread().unwrap();
+    assert_eq!(by_another_thread(200), 0);
+    assert!(saves(300) > 1);
+    disk.set_capacity(None);
+    assert_eq!(by_another_thread(400), 100);
+}

@@ -73,7 +73,7 @@ impl Replica {
     pub fn despite_full_disk<T>(&self, job: impl Fn() -> Result<T>) -> Result<T> {
         match job() {
             Err(error) if error.is_full_disk() => {
-                let _room = self.store().borrow_reserve()?;
+                let _room = self.store().borrow_reserve_for_this_thread()?;
                 job()
             }
             outcome => outcome,

@@ -286,6 +286,10 @@ impl Van {
             self.write(move |node| node.replica.room().make_room(Need::exactly(owed))).await?;
         }
         drop(room);
+        // Only futile tries are rationed, since a busy crew may soon fill the disk again.
+        if matches!(taken, Ok(true)) {
+            *self.state.borrowings.lock() = Borrowings::default();
+        }
         taken
     }
 

@@ -1,0 +1,12 @@
+# M2119. A program that retried its saves kept a full van full
+
+**Found by** an independent test. The test of the earlier fix had hidden it, by letting the crew wait.
+
+**How it showed.** A served van was full of its own replaced values. Its depot came in reach while four threads kept retrying a save. The reserve fell from 5,968 KiB to 132, and no collection could run again.
+
+**Cause.** While any job had borrowed the reserve, every thread of the process could write into that room.
+
+**Fix.** A small job borrows for its own thread. Any other thread may write only if the disk has room beside what was borrowed. A second process is not yet held to that.
+The van then recovered in every run, but often only after 19 s more, since each borrowing used up one of its rationed tries. Only a futile one now does.
+
+**Test.** `room_that_one_thread_has_borrowed_is_of_no_use_to_another` in the store, and `although_a_program_on_a_served_van_keeps_retrying_its_saves`.
