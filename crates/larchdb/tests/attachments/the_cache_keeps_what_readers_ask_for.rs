@@ -38,3 +38,21 @@ fn readers_whose_files_overfill_the_cache_all_get_them() {
         }
     });
 }
+
+#[test]
+fn so_do_readers_on_the_command_line() {
+    let (fleet, scratch) = (Fleet::with_keys(1), crate::cli_support::Scratch::new());
+    (0..8).for_each(|seed| _ = attach(&fleet.depot, &format!("photo/{seed}"), seed));
+    let van = fleet.van("van");
+    van.attachments().set_cache_limit(1).unwrap();
+    std::thread::scope(|scope| {
+        for reader in 0..8 {
+            let (scratch, dir) = (&scratch, van.dir().display());
+            let line = format!("-C {dir} attachment photo/{reader} -o {reader}");
+            scope.spawn(move || {
+                (0..4).for_each(|_| _ = scratch.ok(&line));
+                assert!(std::fs::read(scratch.path(&reader.to_string())).unwrap() == noise(reader, PHOTO));
+            });
+        }
+    });
+}

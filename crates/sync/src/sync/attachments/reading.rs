@@ -36,6 +36,17 @@ pub struct FetchedAttachments {
 impl Attachments<'_> {
     /// Opens an attachment, and first [fetches](Attachments::fetch) it if it is not here.
     pub fn open(self, reference: &Reference, from: Option<&str>) -> Result<Reader> {
+        self.open_observed(reference, from, &|_, _| ())
+    }
+
+    /// [`open`](Attachments::open), telling `progress` how many bytes of a fetch have come, and of how many.
+    #[doc(hidden)]
+    pub fn open_observed(
+        self,
+        reference: &Reference,
+        from: Option<&str>,
+        progress: &(dyn Fn(u64, u64) + Sync),
+    ) -> Result<Reader> {
         if let Some(reader) = self.open_if_here(reference)? {
             return Ok(reader);
         }
@@ -44,7 +55,8 @@ impl Attachments<'_> {
             let kept = self.keep_for_reader(reference.id)?;
             tries += 1;
             let is_last = kept.is_some() || tries == MOST_TRIES;
-            let fetched = self.fetch(&[*reference], from).and_then(|_| self.open_if_here(reference));
+            let fetched =
+                self.fetch_observed(&[*reference], from, progress).and_then(|_| self.open_if_here(reference));
             drop(kept);
             match fetched {
                 // The cache may have outgrown its limit while readers held its files.

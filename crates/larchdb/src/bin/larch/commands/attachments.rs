@@ -88,12 +88,11 @@ pub fn attachment(context: &mut Context, it: Attachment) -> Result<()> {
         let text = || format!("Purged {}. Each other replica drops it at its next sync", reference.id);
         return context.out.emit(|| attachment_row(&key, &reference).with("purged", true), text);
     }
-    let fetched = fetch(&replica, &[reference], from)?;
     if it.fetch {
-        return print_fetched(context, fetched);
+        return print_fetched(context, fetch(&replica, &[reference], from)?);
     }
     let copy = |out: &mut dyn Write| -> Result<()> {
-        let reader = replica.attachments().open(&reference, from)?;
+        let reader = with_a_bar(|progress| replica.attachments().open_observed(&reference, from, progress))?;
         let mut reader = progress::bar("Writing", progress::BYTES, reference.bytes).wrap_read(reader);
         io::copy(&mut reader, out).map_err(|error| match error.downcast::<larchdb::Error>() {
             Ok(error) => anyhow::Error::from(error),
@@ -227,8 +226,12 @@ pub fn left_exposed(depot: &Replica) -> Result<Vec<String>> {
 }
 
 fn fetch(replica: &Replica, references: &[Reference], from: Option<&str>) -> Result<FetchedAttachments> {
+    with_a_bar(|progress| replica.attachments().fetch_observed(references, from, progress))
+}
+
+fn with_a_bar<T>(fetch: impl FnOnce(&(dyn Fn(u64, u64) + Sync)) -> larchdb::Result<T>) -> Result<T> {
     let bar = progress::bar("Fetching", progress::BYTES, 0);
-    Ok(replica.attachments().fetch_observed(references, from, &|done, total| {
+    Ok(fetch(&|done, total| {
         bar.set_length(total);
         bar.set_position(done);
     })?)
