@@ -6,6 +6,6 @@
 
 **Cause.** The cursor's version was found with today's ranges, so none seemed new.
 
-**Fix.** A device's cursor names its ranges, and expires if the version is found with others. A bare stamp cannot name them.
+**Fix.** A device's cursor names its ranges, and expires if the version is found with others. A bare stamp cannot name them. So a device that adds a range lists the versions that it had until then, and their stamps expire. The present stamp never does, since a new scan would give it again.
 
 **Test.** `nor_is_one_that_resumes_after_a_range_has_come_back`.

@@ -180,14 +180,24 @@ fn nor_is_one_that_resumes_after_a_range_has_come_back() {
     let tablet = device(&fleet, "tablet", &keys(0..20));
     tablet.scope().remove(&keys(10..20)).unwrap();
     fleet.sync(&tablet);
-    let cursor = [1, 2].map(|it| home(&tablet).put(key(it), "new").unwrap().watch_cursor())[0].clone();
-    let resume = || tablet.watch_since(tablet.default_branch(), &cursor).and_then(|mut it| it.poll());
+    let save = |number| {
+        let saved = home(&tablet).put(key(number), "new").unwrap();
+        [saved.watch_cursor(), saved.stamp().to_string()]
+    };
+    let resume =
+        |since: &String| tablet.watch_since(tablet.default_branch(), since).and_then(|mut it| it.poll());
+    let [before, _] = [1, 2].map(save);
     fleet.sync(&tablet);
-    assert!(resume().unwrap().is_some());
+    assert!(before.iter().all(|since| resume(since).unwrap().is_some()));
     home(&fleet.depot).delete(key(15)).unwrap();
     tablet.scope().add(&keys(10..20)).unwrap();
     fleet.sync(&tablet);
-    assert_eq!(resume().unwrap_err().kind(), ErrorKind::Expired);
+    assert_eq!(
+        before.each_ref().map(|since| resume(since).err().map(|it| it.kind())),
+        [Some(ErrorKind::Expired); 2]
+    );
+    let [after, _] = [3, 4].map(save);
+    assert!(after.iter().all(|since| resume(since).unwrap().is_some()));
 }
 
 #[test]

@@ -5,12 +5,12 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_history::{BranchHead, Version};
+use larch_history::{BranchHead, Slice, Version};
 use larch_store::{Batch, Session};
-use larch_tree::{Hash, Tree};
+use larch_tree::{Coverage, Hash, Tree};
 use serde::{Deserialize, Serialize};
 
-use crate::replica::rescue::unreadable;
+use crate::replica::rescue::{unless_damaged, unreadable};
 use crate::replica::{HeadEdit, commit_if_any, current, undo};
 use crate::tables::{CREW_CURSORS, MOVES, PASSED, Stored, plain_record};
 use crate::{Replica, Result, Snapshot, tables};
@@ -18,6 +18,8 @@ use crate::{Replica, Result, Snapshot, tables};
 /// The log is copied whenever it has gained this many moves, which is half of what it holds. So few records are
 /// quick to drop, even on a full disk.
 const COPY_EVERY: u64 = 500;
+/// The name under which a device lists the versions that it had before it added a range. No branch can have it.
+const IN_FEWER_RANGES: &str = "in fewer ranges";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Passed {
@@ -67,9 +69,30 @@ impl HeadEdit<'_> {
         {
             unlogged.push(start.working);
         }
-        let versions = if may_be_damaged { readable(&self.session, unlogged)? } else { unlogged };
-        keep(&mut self.batch, &self.session, &self.name, versions);
+        let mut lists = vec![(self.name.as_str(), unlogged)];
+        if self.has_added_a_range(start)? {
+            let passed = PASSED.all(&self.session).filter_ok(|((name, _), _)| *name == self.name);
+            let mut all: Vec<_> = passed.map_ok(|(_, it)| it.versions).flatten_ok().try_collect()?;
+            all.extend(undo::whole_versions(&self.session, &self.name)?);
+            lists.push((IN_FEWER_RANGES, [all, vec![start.sealed, start.working]].concat()));
+        }
+        for (name, versions) in lists {
+            let versions = if may_be_damaged { readable(&self.session, versions)? } else { versions };
+            keep(&mut self.batch, &self.session, name, versions);
+        }
         Ok(())
+    }
+
+    fn has_added_a_range(&self, start: &BranchHead) -> Result<bool> {
+        if start.mainline == self.head.mainline {
+            return Ok(false);
+        }
+        let coverage = |head: &BranchHead| -> Result<_> {
+            let slice = unless_damaged(Slice::under(&self.session, head.mainline.ledger))?;
+            Ok(slice.flatten().map(|it| it.coverage))
+        };
+        let Some(old) = coverage(start)? else { return Ok(false) };
+        Ok(!old.covers(&coverage(&self.head)?.unwrap_or_else(Coverage::all)))
     }
 }
 
@@ -113,6 +136,12 @@ fn readable(session: &Session, mut versions: Vec<Version>) -> Result<Vec<Version
 pub fn find(session: &Session, is_it: impl FnMut(&Version) -> bool) -> Result<Option<Version>> {
     let all = PASSED.all(session).map_ok(|(_, passed)| passed.versions).flatten_ok();
     all.process_results(|mut versions| versions.find(is_it))
+}
+
+/// Whether a device had `version` before it added a range.
+pub fn was_in_fewer_ranges(session: &Session, version: Version) -> Result<bool> {
+    let lists = PASSED.starting_with(session, IN_FEWER_RANGES.as_bytes());
+    lists.process_results(|mut all| all.any(|(_, it)| it.versions.contains(&version)))
 }
 
 /// For a version of another crew's branch that is about to be shown. A full or read-only disk must not fail the read.

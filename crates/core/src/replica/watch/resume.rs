@@ -107,8 +107,15 @@ impl Replica {
         let mut version = self.resume_point_by(branch, since, dates::any_mainline)?;
         if let Some(rest) = since.strip_prefix(&version.stamp().to_string()) {
             // A version that the branch has left is found with today's ranges, which its watcher may never have read.
-            let ranges = rest.split(SEPARATOR).find(|hint| hint.starts_with(IN_RANGES));
-            if ranges.is_some() && ranges != version.name_of_ranges().as_deref() {
+            let has_other_ranges = match rest.split(SEPARATOR).find(|hint| hint.starts_with(IN_RANGES)) {
+                Some(ranges) => Some(ranges) != version.name_of_ranges().as_deref(),
+                // A new scan would give the present stamp again, so that one cannot expire.
+                None => {
+                    passed::was_in_fewer_ranges(&version.session, version.head.working)?
+                        && version.stamp() != self.snapshot(branch)?.stamp()
+                }
+            };
+            if has_other_ranges {
                 return Err(Error::Expired);
             }
             let mut marked = if rest.is_empty() { scans::marks_shown(&version)? } else { Vec::new() };
