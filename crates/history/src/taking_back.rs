@@ -223,12 +223,19 @@ impl<'a> Draft<'a> {
             return Ok(None);
         }
         // A join replaces nothing, so any other value that the key has had will do as its old state.
+        let mut replaced = Vec::new();
         for target in acts.iter().flat_map(|act| act.targets.clone()).collect_vec() {
-            acts.extend(self.sight.find(target)?.map(|_| reader.act(target)).transpose()?);
+            let Some(held) = self.sight.find(target)? else { continue };
+            acts.push(reader.act(target)?);
+            // Saves that cancelled out are in no act.
+            if let Some(writes) = held.writes_to(nodes, &key)?.filter(|it| it.is_idle()) {
+                replaced.push(reader.shrink(writes.state_after(1)?));
+            }
         }
         let now = [self.head.mainline.version.state(nodes, &key)?, shown].map(|state| reader.shrink(state));
         let written = acts.iter().rev().filter(|act| act.old != act.new).flat_map(|act| [&act.new, &act.old]);
-        let Some(other) = now.iter().chain(written).flat_map(State::values).find(|it| !short.holds(it))
+        let Some(other) =
+            now.iter().chain(written).chain(&replaced).flat_map(State::values).find(|it| !short.holds(it))
         else {
             return Err(Error::Invalid(format!(
                 "the key \"{}\" is provisional until a depot has merged a withdrawal; sync, and then save it",

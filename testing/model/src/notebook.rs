@@ -38,8 +38,10 @@ pub struct Notebook {
     pub committed: Vec<(CommitId, Vec<Deed>)>,
     /// The commit that followed a depot's revert, to cancel what its target had taken back.
     pub cancelling: Option<(CommitId, Vec<Deed>)>,
-    /// Whether the last step imported an edit that other work had overtaken. Such an edit writes only its own fields.
-    pub has_overtaken_edits: bool,
+    /// Whether the last step laid a row's edit over other work. Its commit then merges by field, whatever the fleet does.
+    pub imports_fields: bool,
+    /// So does the commit of that step's edits which other work had made too.
+    pub agreeing: Option<CommitId>,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
@@ -69,6 +71,7 @@ pub struct File {
     /// As it was exported, or last imported.
     pub saved: Rows,
     pub rows: Rows,
+    pub has_been_imported: bool,
 }
 
 /// What a save did to one key.
@@ -117,7 +120,8 @@ impl Notebook {
             errand: Vec::new(),
             committed: Vec::new(),
             cancelling: None,
-            has_overtaken_edits: false,
+            imports_fields: false,
+            agreeing: None,
             stint: Stint::default(),
             is_copied: false,
             imported: Vec::new(),

@@ -67,7 +67,8 @@ impl Witness {
             _ => Grain::Either,
         };
         let errand = std::mem::take(&mut notebook.errand);
-        let has_overtaken_edits = std::mem::take(&mut notebook.has_overtaken_edits);
+        let (imports_fields, agreeing) =
+            (std::mem::take(&mut notebook.imports_fields), notebook.agreeing.take());
         let is_as_left = || {
             let detail = || format!("{name} shows {}, but was left at {}", show(&found), show(&expected));
             Fault::WrongView.unless(found == expected, detail)
@@ -157,7 +158,8 @@ impl Witness {
             let start = start.as_ref().filter(|_| made.first() == Some(&commit));
             let (made_on, sight) =
                 start.map_or((notebook.origin.mainline, &notebook.sight), |it| (it.mainline, &it.sight));
-            let grain = if has_overtaken_edits && grain == Grain::Whole { Grain::Either } else { grain };
+            let is_by_field = agreeing == Some(commit) || imports_fields && carriers.last() == Some(&commit);
+            let grain = if is_by_field { Grain::Fields } else { grain };
             let occasion = Occasion { commit, author: replica.name(), sight, grain };
             for deed in deeds {
                 let mainline = self.mainlines.get(&made_on);

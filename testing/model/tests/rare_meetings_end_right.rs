@@ -498,3 +498,14 @@ fn an_imported_edit_that_agreed_did_not_replace_the_work_that_it_agreed_with() {
     let agreed = "v2 set j A; v2 meet v1; v1 sync d1; v2 export; d1 set j B; v2 sync d1; v2 reimport j B";
     ends("j=-|B", &format!("{agreed}; v2 send d2; d2 write-off; v1 load d2; v1 set j -"));
 }
+
+#[test]
+fn a_cell_that_agreed_outlasts_the_revert_of_that_work_though_its_row_had_another_edit() {
+    ends("k=Byp", "fields; v1 tabulate; d1 set k B..; v1 sync d1; v1 reimport k Byp; d1 revert 0");
+}
+
+#[test]
+fn a_van_can_save_a_key_again_after_reverting_saves_that_cancelled_out() {
+    let cancelled = "v1 set k B; v1 save C A; v1 sync d1; v1 revert 0";
+    ends("k=A", &format!("{cancelled}; v1 set k A"));
+}

@@ -476,7 +476,8 @@ impl Judge<'_> {
             return if repeats_provisional { Ok(()) } else { self.restate(key, state, outcome) };
         }
         outcome.doubt = sifted.is_doubtful.then_some(Doubt::ImportedBefore);
-        let may_be_repeat = !earlier.is_empty() || was_imported_elsewhere;
+        // A write that only looks like this edit is no reason to leave it out, since that write may yet be reverted.
+        let may_be_repeat = !received.is_empty() || was_imported_elsewhere;
         let meet = |base: &Option<Bytes>, edited: &Option<Bytes>| {
             let (base, edited, is_whole) = (base.as_ref(), edited.as_ref(), self.overlay.is_none());
             FileEdit { base, edited, is_whole, may_be_repeat }.meet(state, || self.changes_of(key, origin))

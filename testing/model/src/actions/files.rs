@@ -11,7 +11,7 @@ use super::writing::{note_repeated, note_repeats, note_restated};
 use super::{Scene, Slot};
 use crate::notebook::{Contents, File, KEYS};
 use crate::oracle::{Deed, Intent, repeat};
-use crate::value::IN_SITE;
+use crate::value::{FIELDS, IN_SITE};
 use crate::violation::Checked;
 use crate::witness::{contents_of, sight_of};
 use crate::{Fault, Sides, Value};
@@ -44,7 +44,13 @@ fn export_as(scene: &mut Scene, wants_table: bool) -> Checked<bool> {
     let exported = KEYS.into_iter().filter(|key| rows[key] != Value::Absent);
     let stamps =
         exported.zip(String::from_utf8_lossy(&text).lines().skip(is_table.into()).map(stamp)).collect();
-    scene.notebook().replace_file(File { is_table, stamps, saved: rows.clone(), rows });
+    scene.notebook().replace_file(File {
+        is_table,
+        stamps,
+        saved: rows.clone(),
+        rows,
+        has_been_imported: false,
+    });
     Ok(true)
 }
 
@@ -137,7 +143,14 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         .imported
         .extend(deeds.iter().filter(|it| it.intent == Intent::Put && has_stamps).cloned());
     let mut repeated = note_restated(scene, &imported.saved, meant)?;
-    note_overtaken(scene, &imported.saved, &file, &before)?;
+    // A row with no stamp that equals its record is a save of that value, and so no write.
+    let is_surely_new = |key: &str| {
+        Ok(!file.has_been_imported
+            && file.stamps.contains_key(key)
+            && !doubted.contains(&key)
+            && !earlier.is_provisional(key)?)
+    };
+    note_overtaken(scene, &imported.saved, &file, [&before, &after], is_surely_new)?;
     repeated.retain(|(key, value)| {
         *value != Value::Absent && file.rows[key] == *value && !before[key].is_conflict()
     });
@@ -147,7 +160,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     }
     let notebook = scene.notebook();
     let has_sealed = imported.saved.origin().commits != notebook.origin.commits;
-    notebook.file = Some(File { saved: file.rows.clone(), ..file.clone() });
+    notebook.file = Some(File { saved: file.rows.clone(), has_been_imported: true, ..file.clone() });
     match &deeds[..] {
         [] if file.saved == file.rows && !has_sealed => {}
         [deed] if deed.intent == Intent::Put && !has_sealed => {
@@ -161,11 +174,30 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
 
 /// An edit is a write even if other work has made it too. The import then makes a commit in which it replaces what the
 /// file had shown.
-fn note_overtaken(scene: &mut Scene, saved: &Snapshot, file: &File, before: &Contents) -> Checked {
+fn note_overtaken(
+    scene: &mut Scene,
+    saved: &Snapshot,
+    file: &File,
+    [before, after]: [&Contents; 2],
+    is_surely_new: impl Fn(&str) -> Checked<bool>,
+) -> Checked {
     let (replica, notebook) = (scene.replica(), scene.notebook());
     let is_overtaken =
         |key: &str| file.rows[key] != file.saved[key] && before[key] != file.saved[key].clone().into();
-    notebook.has_overtaken_edits = KEYS.into_iter().any(is_overtaken);
+    let is_merged = |key: &str| is_overtaken(key) && !before[key].is_conflict() && !after[key].is_conflict();
+    let unedited = |key: &str| -> Sides {
+        let laid = laid_over(&before[key], &file.rows[key], &file.saved[key]).filter(|_| file.is_table);
+        laid.unwrap_or_else(|| file.saved[key].clone()).into()
+    };
+    notebook.imports_fields = KEYS.into_iter().any(|key| is_merged(key) && before[key] != after[key]);
+    let mut due = Vec::new();
+    for key in KEYS.into_iter().filter(|key| is_merged(key) && notebook.saved_keys().all(|it| it != *key)) {
+        let agrees = |field: usize| {
+            let [saved, row] = [&file.saved, &file.rows].map(|it| Sides::from(it[key].clone()).field(field));
+            saved != row && row == before[key].field(field)
+        };
+        due.extend(((0..FIELDS).any(agrees) && is_surely_new(key)?).then_some(key));
+    }
     for id in &sight_of(saved, "", "")?.0.pending - &notebook.sight.pending {
         let view = replica.show(&id.to_string())?;
         for marked in
@@ -176,17 +208,18 @@ fn note_overtaken(scene: &mut Scene, saved: &Snapshot, file: &File, before: &Con
             Fault::CameBack.unless(is_overtaken(name), || {
                 format!("the import wrote {name}, though its row agreed with nothing")
             })?;
-            let unedited =
-                laid_over(&before[name], &file.rows[name], &file.saved[name]).filter(|_| file.is_table);
-            let shown = unedited.unwrap_or_else(|| file.saved[name].clone()).into();
+            due.retain(|it| *it != name);
             if notebook.committed.last().is_none_or(|(last, _)| *last != id) {
                 notebook.committed.push((id, Vec::new()));
             }
-            let deed = Deed { key, intent: Intent::Put, shown, written: before[name].clone() };
+            let deed =
+                Deed { key, intent: Intent::Put, shown: unedited(name), written: before[name].clone() };
             notebook.committed.last_mut().expect("it was just added").1.push(deed);
+            notebook.agreeing = Some(id);
         }
     }
-    Ok(())
+    Fault::Lost
+        .unless(due.is_empty(), || format!("the edit of {due:?} agreed with other work, and is in no commit"))
 }
 
 /// The record that reads give, with the cells that a table's row has changed since it was `saved`.
