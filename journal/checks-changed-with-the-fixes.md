@@ -326,11 +326,11 @@ Each was read by a tester who had not written it. All that are not listed were j
 |---|---|---|
 | `own_writes_show` follows later choices | It passed a van that hid a write which had yet to merge | Mended, and judged sound by another reader |
 | A test of an edit on top of a rejected value let it merge | It hid a way in | The product holds that edit again, and the test requires it |
-| The crew model takes a file's agreeing edit for a write | It finds that write in Larch's own commit, so it would miss a commit that was never made | **Open.** Only the tests in `larchdb/tests/files` cover that |
-| The crew model lets a step with an overtaken import merge either way | It also excuses the crew's earlier saves in that step | **Open** |
+| The crew model takes a file's agreeing edit for a write | It finds that write in Larch's own commit, so it would miss a commit that was never made | The model now requires that commit, at a file's first import |
+| The crew model lets a step with an overtaken import merge either way | It also excuses the crew's earlier saves in that step | The model now says which commits merge by field |
 | The turmoil accepts a commit that got past a revocation | Sound, but it would pass a needless warning about a commit from after the new key | Left |
 | `checks.mixed_fleet` follows the new guide | Sound, but it no longer showed that the nightly copy carries held work and photos | Tightened |
 | A wait may be refused for a write-off's tag | It also passed a refusal that named damage or missing work beside the tag | Mended as the reader advised. A needless tag would still pass |
 | The sample of stories of taking back | It left out the judge's limit on refusals | Mended as the reader advised |
 | The copies of scripts that name their saves | A failed sync went unnoticed, so two could pass untested | Mended as the reader advised |
-| A wait over HTTP may be refused for a local branch that the crew saved on | The refusal is right while the branch has unmerged edits. But the excuse never ends, so a needless "keep this disk" would pass after the crew has merged and deleted the branch. It cannot hide lost data | **Open.** Record the deletion, and end the excuse there unless a restore follows |
+| A wait over HTTP may be refused for a local branch that the crew saved on | The refusal is right while the branch has unmerged edits. But the excuse never ends, so a needless "keep this disk" would pass after the crew has merged and deleted the branch. It cannot hide lost data | The excuse now ends with the branch's deletion, or a merge that is not undone, unless a restore follows |

@@ -18,13 +18,24 @@ UNREADABLE_PARCEL = re.compile("parcel [0-9a-f]+ is damaged on this disk")
 LACKS_ONLY_LOCAL_WORK = re.compile(r"lacks ((?:\d+ edits? on [\w-]+(?:, )?)+)\. A local")
 
 
+def _open_branches(record: Record, wait: Event) -> set[str]:
+    """Those that the crew saved on, and had neither merged nor deleted on this disk before the wait."""
+    own = [it for it in record if it.replica == wait.replica and it.start < wait.end]
+    undone = {it.sent["of"] for it in of_kind(own, "withdraw") if it.outcome != "declined"}
+    # A write to a local branch is recorded together with its merge.
+    steps = [it for it in of_kind(own, "write", "drop_branch") if "branch" in it.sent]
+    ended = [it for it in steps if it.ok and it.end < wait.start and it.life == wait.life]
+    saved_on = {it.sent["branch"] for it in steps if it.kind == "write"}
+    return saved_on - {it.sent["branch"] for it in ended if it.sent["id"] not in undone}
+
+
 def _keeps_local_work(record: Record, event: Event) -> bool:
     """A van may not be wiped while a branch that its crew saved on, or a write-off's tag, has a last copy."""
     lacked = LACKS_ONLY_LOCAL_WORK.search(event.got.get("message", ""))
     if not lacked or event.kind != "wait" or event.sent["until"] != "delivered":
         return False
     earlier = [it for it in record if it.start < event.end]
-    branches = {it.sent.get("branch") for it in of_kind(earlier, "write") if it.replica == event.replica}
+    branches = _open_branches(record, event)
     wrote_off = any(it.got["fault"] == "writing off a commit" for it in of_kind(earlier, "fault"))
     return all(
         name in branches or (wrote_off and name.startswith("before-write-off-"))

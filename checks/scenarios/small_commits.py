@@ -34,8 +34,6 @@ DIALS = {
     "tablet-6": [["depot-2", "depot-3"]],
     "tablet-7": [["van-2"]],
 }
-OUT_OF_DEPOTS_REACH = "tablet-7"
-"""It carries no bundles, since its van may never have the mainline that a depot would give it."""
 EVERYDAY = {"kill": 8, "freeze": 2, "spoil_links": 4, "pause": 3, "collect": 2, "hold": 2}
 OPERATORS = 2
 
@@ -165,7 +163,7 @@ class Surveyor:
             elif roll < 0.92:
                 Http(replica).wait(chance.choice(["delivered", "current"]), 2, self.fleet.depots[0])
                 self.read(chance.choice(self.areas), None)
-            elif roll < 0.93 and replica.name != OUT_OF_DEPOTS_REACH:
+            elif roll < 0.93:
                 self._carry_a_bundle(chance.choice(self.fleet.depots))
             elif roll < 0.95 and changes_scope:
                 command(replica, "scope", chance.choice(["add", "drop"]), f"{SOMETIMES_HELD}/")

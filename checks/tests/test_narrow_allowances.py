@@ -9,6 +9,7 @@ import pytest
 
 from checks.record import Event
 from checks.rules import judge
+from checks.rules.health import nothing_fails_without_a_cause
 from checks.tests.events import note
 
 
@@ -223,3 +224,32 @@ def test_a_restore_during_a_wait_excuses_only_the_commits_that_it_lost(has: int,
         note("current", 5, during=[3, 5], has=has, depots_had=9),
     ]
     assert ("current_means_current" not in judge(history)) == is_right
+
+
+ON_A_BRANCH = write(1, "van-1", "A", "-", branch="side")
+UNMERGED, UNDO = replace(ON_A_BRANCH, outcome="unknown"), withdrawal(2, "van-1", 1)
+DROP = Event("drop_branch", "van-1", 0, "cli", 3, 3.5, sent={"id": 3, "branch": "side"})
+LOCAL_WORK = {
+    "no crew saved on the branch": ([], False),
+    "another van's crew did": ([replace(UNMERGED, replica="van-2")], False),
+    "its merge may have failed": ([UNMERGED], True),
+    "it is merged": ([ON_A_BRANCH], False),
+    "its merge overlaps the wait": ([replace(ON_A_BRANCH, end=5.5)], True),
+    "its merge is undone": ([ON_A_BRANCH, UNDO], True),
+    "the undo may have failed": ([ON_A_BRANCH, replace(UNDO, outcome="unknown")], True),
+    "the undo was refused": ([ON_A_BRANCH, replace(UNDO, outcome="declined")], False),
+    "it is deleted": ([ON_A_BRANCH, UNDO, DROP], False),
+    "the deletion may have failed": ([ON_A_BRANCH, UNDO, replace(DROP, outcome="unknown")], True),
+    "a restore may have brought it back": ([ON_A_BRANCH, DROP, raw_restore(4, 1)], True),
+}
+
+
+@pytest.mark.parametrize("case", LOCAL_WORK)
+def test_a_local_branch_excuses_a_refused_wait_only_while_it_has_a_last_copy(case: str) -> None:
+    history, is_excused = LOCAL_WORK[case]
+    life = sum(it.kind == "restore" for it in history)
+    refusal = {
+        "message": "no other replica has it: the depot lacks 2 edits on side. A local branch stays here"
+    }
+    wait = Event("wait", "van-1", life, "http", 5, 6, "refused", {"until": "delivered"}, refusal)
+    assert bool(list(nothing_fails_without_a_cause([*history, wait]))) != is_excused

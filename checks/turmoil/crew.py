@@ -225,7 +225,8 @@ class Crew:
                 self._run("merge", name)
             if undoes:
                 self._undo(write)
-        self._run("branch", "-d", name)
+        with self.fleet.recording("drop_branch", self.replica, branch=name):
+            self._run("branch", "-d", name)
 
     def adopt(self) -> None:
         if not self.replica.is_depot:
