@@ -42,7 +42,7 @@ class Postgres:
         self.user = "postgres" if os.geteuid() == 0 else None
         if self.user:
             shutil.chown(directory, self.user)
-        self.spawn("initdb", "--username=larch", "--auth=trust", "--no-sync").wait()
+        self.spawn("initdb", "--username=larch", "--auth=trust", "--no-sync", "--locale=C").wait()
         self.server: subprocess.Popen[bytes] | None = None
 
     def spawn(self, program: str, *arguments: str) -> subprocess.Popen[bytes]:

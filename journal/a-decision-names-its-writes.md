@@ -41,7 +41,7 @@ None of the options that were not taken was built, so they have no numbers.
 
 Of 800 fresh stories, one failed: [R2202](bugs/R2202-a-disputed-split-offers-a-reverted-value.md).
 
-A plain `reject` is refused in 46% of tries, up from 23%, since it no longer takes values. Stories with `undo`, merging by field, a device or a restore found a pick that overwrote a kept save, which is fixed, and [R2201](bugs/R2201-by-field-a-rejected-creation-returns-as-a-side.md), which is open.
+A plain `reject` is refused in 46% of tries, up from 23%, since it no longer takes values. Stories with `undo`, merging by field, a device or a restore found a pick that overwrote a kept save, which is fixed, and [R2201](bugs/R2201-by-field-a-rejected-creation-returns-as-a-side.md).
 
 `review/` went from 4,018 lines to 3,610. The selection that `reject` and `revert` share adds about 440 elsewhere, so the whole is no shorter.
 

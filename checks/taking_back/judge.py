@@ -80,6 +80,12 @@ class Judge:
             left = [w for w in standing if not any(w in it for it in gone)]
             yield [w for w in left if not any(w in x.saw for x in left)]
 
+    def deleted_pieces(self, standing: list[Write]) -> set[Value]:
+        """A piece that a crew deletes while its split is reverted is a side against that deletion."""
+        pieces = {x for x in self.reverted if x.split and x.value}
+        deletions = [w for w in standing if w.value is None and not w.split]
+        return {w.old for w in deletions if any(x.key == w.key and x.value == w.old for x in pieces & w.saw)}
+
     def check_keys(self, main: State, merged: set[str]) -> None:
         """Rules 2, 3 and 6."""
         for key in sorted({w.key for w in self.writes}):
@@ -89,6 +95,7 @@ class Judge:
                 None,
                 *(w.old for w in writes if w.split),
             }  # A conflict may offer a split's parent, or nothing.
+            offered |= self.deleted_pieces(standing) if len(sides) == 2 and None in sides else set()
             is_foreign = not sides <= {w.value for w in standing} | (offered if len(sides) > 1 else set())
             if is_foreign or not any({w.value for w in it} <= sides for it in self.last_writes(standing)):
                 last = next(

@@ -1,7 +1,5 @@
 """A quick sample of the stories of `python -m checks.taking_back`, and some that are written out."""
 
-import os
-import subprocess
 from collections import Counter
 from pathlib import Path
 
@@ -28,10 +26,3 @@ def test_a_sample_of_stories_passes() -> None:
 def test_a_story_with_named_saves_ends_right(program: Path, script: Path) -> None:
     verdict = run_script(script, program)
     assert verdict.status == RIGHT, verdict.last_line
-
-
-@pytest.mark.skipif("LARCH_04" not in os.environ, reason="it needs a build of 0.4.0 in $LARCH_04")
-def test_the_rest_of_a_slip_stays_held_across_the_upgrade(program: Path) -> None:
-    """`run_script` would not pass that variable on."""
-    script = Path(__file__).parent / "the-rest-of-a-slip-that-0-4-rejected-stays-held.sh"
-    subprocess.run([script], env=os.environ | {"LARCH": str(program)}, stdin=subprocess.DEVNULL, check=True)

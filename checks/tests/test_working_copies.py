@@ -322,6 +322,20 @@ def test_an_upload_that_comes_again_leaves_later_work_alone(fleet: Fleet) -> Non
     assert "theirs" in set(geopandas.read_file(fleet.file).MAP)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a receipt does not say which value a new lot had"
+)
+def test_so_does_one_that_was_edited_further(fleet: Fleet) -> None:
+    fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")
+    sql(fleet.file, "UPDATE work SET ML = 'new', MAP = 'mine' WHERE fid = 1")
+    sent = fleet.file.read_bytes()
+    fleet.fetch("checkin", sent)
+    fleet.larch("depot", "put", "new", fleet.values("depot")["new"].replace("mine", "theirs"))
+    fleet.file.write_bytes(sent)
+    sql(fleet.file, "UPDATE work SET MAP = 'later' WHERE fid = 2")
+    assert fleet.fetch("checkin", fleet.file.read_bytes())["joined"] == 0
+
+
 def test_a_tablet_works_over_http(fleet: Fleet) -> None:
     assert fleet.fetch(f"checkout?prefix={DISTRICT}&name=work.gpkg")["checked_out"] > 4
     for text in ("tpyo", "typo"):

@@ -8,4 +8,4 @@
 
 **Fix.** The example connects with UTF-8.
 
-**Test.** The finder's script, run by hand, failed before and passes now. CI has no PostgreSQL.
+**Test.** `checks/tests/test_the_follower_resumes_in_any_locale.py`, with a stand-in for psycopg. `python -m checks.postgres` now makes its real database in that locale.

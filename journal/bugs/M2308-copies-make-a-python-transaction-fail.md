@@ -6,6 +6,6 @@
 
 **Cause.** By reading: the Python package keeps its own clone of the transaction's first snapshot, which pins the store, so the copies free nothing.
 
-**Fix.** None yet.
+**Fix.** None yet. Letting go of that snapshot when the block ends would break programs that read `transaction.start` afterwards.
 
-**Test.** None in the project.
+**Test.** `checks/open_bugs/second-copies-fail-a-python-transaction.py`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** If a rejection of 0.4 took overwrites, whatever is left of the saves that it took for the slip stays held.
 
-**Test.** `checks/tests/the-rest-of-a-slip-that-0-4-rejected-stays-held.sh`. It needs a build of 0.4.0, and pytest skips it without one.
+**Test.** `the_rest_of_a_slip_that_was_rejected_in_part_stays_held`, on a stored depot of 0.4.0.

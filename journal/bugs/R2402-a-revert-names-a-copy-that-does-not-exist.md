@@ -4,8 +4,8 @@
 
 **How it showed.** `revert --author` of two commits that create a key and then delete it says that another commit made the same edit. None did.
 
-**Cause.** By reading: the note for [an edit that was saved twice](../a-decision-names-its-writes.md) counts keys whose shown value does not change, and an absent key that stays absent is one.
+**Cause.** The note for [an edit that was saved twice](R2028-a-revert-left-the-second-copy-of-an-edit-and-did-not-say-so.md) counted each key that still showed what the last reverted commit had left. An absent key that stays absent is one.
 
-**Fix.** None yet. The values end right.
+**Fix.** It counts a key only if the reverted writes together had changed it.
 
-**Test.** `checks/open_bugs/a-revert-by-author-names-a-copy-that-does-not-exist.py`, which is expected to fail.
+**Test.** `it_does_not_say_so_of_writes_that_cancel_out` in `crates/larchdb/tests/review/a_decision_names_its_writes.rs`.

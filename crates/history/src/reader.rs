@@ -70,7 +70,7 @@ impl<'a> KeyReader<'a> {
         let act = Act { lot, is_by_field: act.is_by_field && !lot.starts_a_use, ..act };
         Ok(Act {
             may_carry_lost_work: act.is_by_field && self.sight.may_carry_lost_work(held)?,
-            land_move: land_move(self.sight, held, self.key, &act)?,
+            land_move: land_move(self, held, &act)?,
             ..act
         })
     }

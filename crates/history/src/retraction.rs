@@ -47,7 +47,7 @@ impl Retraction {
 }
 
 /// Rule 17, under which a commit may mark a key with [`Mark::Omit`]. The author's own undo of just those saves then
-/// counts as no write. Merging reads none of the rule's data.
+/// counts as no write. A rejection that cancels a withdrawal leaves it the targets that are rejected too. Merging reads none of the rule's data.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct NamedSaves {
     /// If a rejection took only some keys of the saves that it named: the first commit, with its saves. Review holds

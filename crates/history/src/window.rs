@@ -17,7 +17,7 @@ use super::rules::{EqualValues, LastingDoubts};
 use super::settle::{Act, Case, Kind, join_hidden_withdrawals, restate_wrong_guesses};
 use super::sight::Listing;
 use super::superseded::Risk;
-use super::{CommitId, HeldCommit, Ledger, Mark, Purpose, Sight, State, format_1};
+use super::{CommitId, HeldCommit, Ledger, Mark, NamedSaves, Purpose, Sight, State, format_1};
 use crate::Result;
 
 const MOST_READ_ON_SUSPICION: usize = 4;
@@ -139,6 +139,7 @@ impl<'a> Window<'a> {
             self.acts.values().cloned().collect_vec()
         };
         self.note_sight_of_footed(&mut acts)?;
+        self.keep_shared_withdrawals(&mut acts)?;
         restate_wrong_guesses(self.sight, start, &mut acts)?;
         self.cuts.void_undos(self.reader, &mut acts)?;
         let divided =
@@ -151,6 +152,27 @@ impl<'a> Window<'a> {
             verdict = settle(&acts)?;
         }
         Ok((verdict.state.with_base(self.base(&verdict.writers)?), verdict.has_nameless_side))
+    }
+
+    /// Under rule 17, a cancelled withdrawal keeps the targets that are rejected too. Its author's later writes knew those
+    /// to be gone, and would otherwise count as built on them.
+    fn keep_shared_withdrawals(&self, acts: &mut [Act]) -> Result<()> {
+        let mut rejections = Vec::new();
+        for act in acts.iter().filter(|it| !self.overruled.is_empty() && !it.targets.is_empty()) {
+            let held = self.sight.commit(act.id)?;
+            if held.commit.rules.has::<NamedSaves>() && Purpose::of(&held.commit).rejected().is_some() {
+                rejections.extend(Mark::of(self.sight.session, held.marks, self.reader.key)?);
+            }
+        }
+        for act in acts.iter_mut().filter(|it| !rejections.is_empty() && self.overruled.contains(&it.id)) {
+            let own = Mark::of(self.sight.session, self.sight.commit(act.id)?.marks, self.reader.key)?;
+            let Some(own) = own else { continue };
+            let is_shared = |&id: &CommitId| {
+                own.withdraws_all_of(id) && rejections.iter().any(|it| it.withdraws_all_of(id))
+            };
+            act.targets = own.targets().iter().copied().filter(is_shared).collect();
+        }
+        Ok(())
     }
 
     fn note_sight_of_footed(&self, acts: &mut [Act]) -> Result<()> {

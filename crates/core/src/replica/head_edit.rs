@@ -127,6 +127,7 @@ impl<'a> HeadEdit<'a> {
     }
 
     fn under(turn: (Locked, Option<Locked>), replica: &'a Replica, name: &str) -> Result<HeadEdit<'a>> {
+        replica.recall_if_restored()?;
         replica.notice_copy_once()?;
         let mut edit = HeadEdit::read(turn, replica, name)?;
         if edit.is_doubted()? {

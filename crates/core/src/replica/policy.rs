@@ -74,6 +74,7 @@ impl Policy {
 impl Replica {
     /// Whether this replica's new commits allow JSON objects to merge field by field.
     pub fn merges_fields(&self) -> Result<bool> {
+        self.recall_if_restored()?;
         Ok(Policy::read(&self.session()?)?.merges_fields)
     }
 

@@ -18,8 +18,9 @@ use crate::{Result, Side, State};
 pub enum LandMove {
     /// It gives the key other land.
     Replaces,
-    /// It deletes the key, and records under `lineage` where the land has gone.
-    HandsOn { lineage: Bytes },
+    /// It deletes the key, and records under `lineage` where the land has gone. Under rule 18, `record` is the lot as an
+    /// earlier save of the same commit had left it.
+    HandsOn { lineage: Bytes, record: Option<Bytes> },
 }
 
 fn outline(value: &Option<Bytes>) -> Vec<Bytes> {
@@ -133,7 +134,7 @@ pub fn dispute_deletion(case: &Case, latest: &BTreeSet<usize>) -> Result<Option<
     let deletions =
         claims.filter_map(|it| Some((&case.acts[it.act?], &it.side))).filter(|it| it.0.is_a_deletion());
     let Some(lineage) = deletions.clone().find_map(|(act, _)| match &act.land_move {
-        Some(LandMove::HandsOn { lineage }) => Some(std::slice::from_ref(lineage)),
+        Some(LandMove::HandsOn { lineage, .. }) => Some(std::slice::from_ref(lineage)),
         _ => None,
     }) else {
         return Ok(None);
@@ -144,7 +145,11 @@ pub fn dispute_deletion(case: &Case, latest: &BTreeSet<usize>) -> Result<Option<
         let hands_on = case.sight.commit(act.id)?.change.touches(case.sight.session, lineage)? == [true];
         is_meant_to_go |= !hands_on;
         if hands_on {
-            sides.push(Side { value: act.old.value().cloned(), ..side.clone() });
+            let edited = match &act.land_move {
+                Some(LandMove::HandsOn { record, .. }) => record.as_ref(),
+                _ => None,
+            };
+            sides.push(Side { value: edited.or(act.old.value()).cloned(), ..side.clone() });
         }
         sides
             .push(Side { authors: if hands_on { Vec::new() } else { side.authors.clone() }, ..side.clone() });

@@ -68,14 +68,16 @@ impl Risk {
 }
 
 /// What `act`, which `held` does to `key`, does with that key's land.
-pub fn land_move(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Result<Option<LandMove>> {
-    let rules = &held.commit.rules;
+pub fn land_move(reader: &KeyReader, held: &HeldCommit, act: &Act) -> Result<Option<LandMove>> {
+    let (sight, key, rules) = (reader.sight, reader.key, &held.commit.rules);
     if !rules.has::<MovedLand>() && !rules.has::<WholeLots>() {
         return Ok(None);
     }
     let lineage = || if rules.has::<Successions>() { changed_lineage(sight, held, key) } else { Ok(None) };
     if act.is_a_deletion() {
-        return Ok(lineage()?.map(|lineage| LandMove::HandsOn { lineage }));
+        let Some(lineage) = lineage()? else { return Ok(None) };
+        let record = if rules.has::<WholeLots>() { handed_on(reader, held, &lineage)? } else { None };
+        return Ok(Some(LandMove::HandsOn { lineage, record }));
     }
     // Larch 0.4 gave a child no lineage, so any key that is taken back with a split may be one.
     let is_taken_back = rules.has::<Successions>() && !act.targets.is_empty();
@@ -87,6 +89,15 @@ pub fn land_move(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Res
             true => act.brings_an_outline() || is_taken_back && act.new.value().is_none(),
         };
     Ok(replaces.then_some(LandMove::Replaces))
+}
+
+/// The key's record just before the first save of `held` that also wrote its `lineage`, if an earlier save had edited it.
+fn handed_on(reader: &KeyReader, held: &HeldCommit, lineage: &[u8]) -> Result<Option<Bytes>> {
+    let [own, lineage] = [reader.key, lineage].map(|key| held.writes_to(reader.sight.session, key));
+    let Some((own, lineage)) = own?.zip(lineage?) else { return Ok(None) };
+    let edits = own.saves.iter().position(|it| lineage.saves.contains(it)).filter(|&edits| edits > 0);
+    let edited = edits.map(|edits| own.state_after(edits)).transpose()?;
+    Ok(edited.and_then(|it| reader.shrink(it).value().cloned()))
 }
 
 /// What `act`, which `held` does to `key`, has to do with the lot there.

@@ -131,6 +131,18 @@ fn tonights_work_is_counted_and_a_silent_van_is_named() {
 }
 
 #[test]
+#[should_panic(expected = "larch_tonight_deleted_keys 52")]
+fn keys_that_two_crews_delete_count_once_in_the_total() {
+    let fleet = Fleet::with_keys(60);
+    let vans = ["van", "other"].map(|name| fleet.van(name));
+    for van in &vans {
+        home(van).save((0..52).map(|it| Edit::delete(key(it)))).unwrap();
+    }
+    vans.iter().for_each(|van| drop(fleet.sync(van)));
+    assert_has(&page_of(&fleet.depot).client.ok("GET /metrics").text(), &["larch_tonight_deleted_keys 52\n"]);
+}
+
+#[test]
 fn a_van_whose_earlier_work_waits_or_merges_is_still_silent() {
     let (fleet, later) = fleet_with_a_clock(1100);
     let van = fleet.van("van");

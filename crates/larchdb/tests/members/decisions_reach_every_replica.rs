@@ -86,6 +86,35 @@ fn a_restored_depot_holds_what_it_held() {
 }
 
 #[test]
+fn its_first_read_or_save_goes_by_the_decisions_since_its_backup() {
+    for first in ["policy", "setting", "save"] {
+        let fleet = Fleet::with_keys(1);
+        fleet.depot.set_merges_fields(true).unwrap();
+        home(&fleet.depot).put("lot", r#"{"owner":"Ola","use":"wood"}"#).unwrap();
+        let van = fleet.van("van");
+        home(&van).put("lot", r#"{"owner":"Ola","use":"orchard"}"#).unwrap();
+        let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+        hold(&fleet.depot, "contractor");
+        fleet.depot.set_merges_fields(false).unwrap();
+        let (Fleet { depot, served, dir: _dir }, place) = (fleet, backup.with_file_name("depot-1"));
+        drop((served, depot));
+        fs::remove_dir_all(&place).unwrap();
+        copy_dir(&backup, &place);
+
+        let depot = Replica::open(place).unwrap();
+        match first {
+            "policy" => assert!(depot.review().policy().unwrap().members.contains("contractor")),
+            "setting" => assert!(!depot.merges_fields().unwrap()),
+            _ => {}
+        }
+        commit_edit(&home(&depot), Edit::put("lot", r#"{"owner":"Ines","use":"wood"}"#));
+        depot.apply_bundle(&bundle(&van, Scope::Commits)[..]).unwrap();
+        assert_eq!(depot.integrate().unwrap().main.conflict_count(), 1, "{first}");
+        assert!(Replica::open(backup).is_ok_and(|it| it.merges_fields().unwrap() && it.is_backup().unwrap()));
+    }
+}
+
+#[test]
 fn a_held_members_commit_is_named_if_it_merged_elsewhere_with_no_decision() {
     for is_accepted in [false, true] {
         let fleet = Fleet::with_keys(1);

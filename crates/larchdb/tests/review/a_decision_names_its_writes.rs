@@ -266,6 +266,56 @@ fn a_revert_says_when_another_commit_has_the_same_edit() {
 }
 
 #[test]
+fn it_does_not_say_so_of_writes_that_cancel_out() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van");
+    edit(&van, 2..5, "slip");
+    fleet.sync(&van);
+    edit(&van, 2..3, "value 2");
+    delete(&van, 3..4);
+    fleet.sync(&van);
+    let all = Reverting { author: Some("van".into()), ..Reverting::default() };
+    let reverted = home(&fleet.depot).revert_some(&all).unwrap();
+    assert_eq!((reverted.keys, reverted.still_shown), (3, 0));
+}
+
+#[test]
+fn by_field_a_rejected_creation_is_no_side_though_its_put_back_is_rejected_too() {
+    let fleet = Fleet::with_keys(3);
+    fleet.depot.set_merges_fields(true).unwrap();
+    home(&fleet.depot).put(key(0), r#"{"use":"old"}"#).unwrap();
+    fleet.depot.review().set_policy(holding("van")).unwrap();
+    let van = fleet.van("van");
+    let (old, rejected, new) = (r#"{"use":"old"}"#, r#"{"use":"rejected"}"#, r#"{"use":"new"}"#);
+    let saves = [None, Some(rejected), Some(old), None, Some(new)].into_iter().enumerate();
+    let commits = Vec::from_iter(saves.map(|(at, value)| {
+        edit(&van, 10 + at..11 + at, "note");
+        value.map_or_else(|| delete(&van, 0..1), |value| edit(&van, 0..1, value));
+        commit(&van)
+    }));
+    fleet.sync(&van);
+    decide(&fleet.depot, commits[0], Rejecting { through: Some(commits[2]), ..Rejecting::default() });
+    fleet.depot.accept(&commits[3..]).unwrap();
+    assert_eq!(sides(&fleet.depot, 0), [new]);
+}
+
+#[test]
+fn a_disputed_renumbering_offers_the_lot_as_its_crew_had_corrected_it() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van");
+    edit(&van, 0..1, "wrong");
+    let slip = commit(&van);
+    fleet.sync(&van);
+    home(&fleet.depot).revert(&slip.to_string()).unwrap();
+    delete(&fleet.depot, 0..1);
+    fleet.depot.integrate().unwrap();
+    edit(&van, 0..1, "corrected");
+    home(&van).supersede([key(0)], [("new", "corrected")]).unwrap();
+    fleet.sync(&van);
+    assert_eq!([&fleet.depot, &van].map(|it| sides(it, 0)), [["corrected"]; 2]);
+}
+
+#[test]
 fn pieces_that_took_the_numbers_of_wiped_lots_stay_held() {
     let (fleet, van, _) = wary_fleet();
     delete(&van, 0..50);
@@ -320,6 +370,24 @@ fn reverting_the_save_that_repaired_a_wipe_does_not_let_the_wipe_in() {
     assert!(revert("1").unwrap_err().to_string().contains("would delete 50 keys"));
     assert_eq!(revert("0").unwrap().rewritten, 50);
     assert_eq!((revert("0-1").unwrap().branch.len(), count(&fleet.depot, "wrong")), (100, 0));
+}
+
+#[test]
+fn records_that_are_entered_anew_count_as_overwrites_once_their_wipe_is_reverted() {
+    for (is_reverted, refilled, is_held) in [(true, 50, true), (true, 40, false), (false, 50, false)] {
+        let (fleet, van) = strict_fleet();
+        delete(&van, 0..50);
+        let wipe = fleet.sync(&van).held[0].commit;
+        fleet.depot.accept(&[wipe]).unwrap();
+        fleet.sync(&van);
+        if is_reverted {
+            home(&fleet.depot).revert(&wipe.to_string()).unwrap();
+            fleet.depot.integrate().unwrap();
+        }
+        edit(&van, 0..refilled, "entered anew");
+        edit(&van, 200..300, "new");
+        assert_eq!(!fleet.sync(&van).held.is_empty(), is_held, "{is_reverted} {refilled}");
+    }
 }
 
 #[test]

@@ -6,5 +6,6 @@ mod a_rejection_drops_no_value_by_a_guess;
 mod a_slip_hides_no_earlier_save;
 pub(crate) mod a_slip_waits_for_an_operator;
 mod held_work_stays_held_until_it_is_decided;
+mod rejections_made_apart_are_judged_together;
 mod show_names_what_a_commit_withdrew;
 mod withdrawn_writes_leave_no_trace;

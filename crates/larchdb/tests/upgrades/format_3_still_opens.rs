@@ -163,6 +163,17 @@ fn an_old_depots_bundle_says_what_it_has_left_out() {
 }
 
 #[test]
+fn the_rest_of_a_slip_that_was_rejected_in_part_stays_held() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&fixture("../slip-rejected-in-part-by-0.4/depot"), &dir.path().join("depot"));
+    let depot = Replica::open(dir.path().join("depot")).unwrap();
+    let held = || Vec::from_iter(depot.review().held().unwrap().iter().map(|it| it.hold.commit));
+    let (slip, note) = (held(), larchdb::Rejecting { saves: "0".parse().ok(), ..Default::default() });
+    assert_eq!(depot.review().reject_some(slip[0], &note).unwrap().keys, 1);
+    assert_eq!((held(), text(&main_of(&depot), "b1").unwrap()), (slip, "right".into()));
+}
+
+#[test]
 fn copying_an_earlier_releases_backup_leaves_it_as_it_was() {
     let dir = tempfile::tempdir().unwrap();
     copy_dir(&fixture("backup"), &dir.path().join("backup"));

@@ -22,6 +22,8 @@ struct Write {
     gives: Values,
     targets: Commits,
     adds: bool,
+    /// Whether it withdraws a write, and so gives a value to a key that had none.
+    restores: bool,
     deletes: bool,
 }
 
@@ -106,6 +108,7 @@ impl Record {
                 let (key, mark) = marked?;
                 let write = writes.entry(key).or_default();
                 write.targets.extend(mark.targets());
+                write.restores = write.adds && !write.targets.is_empty();
                 write.adds &= write.targets.is_empty();
                 write.gives.retain(|_| !matches!(mark, Mark::Withdraw(_) | Mark::Omit(..)));
             }
@@ -381,7 +384,13 @@ impl Record {
     fn has_cause(&self, id: CommitId, here: &Commits, merged: &Commits) -> bool {
         let (deed, waiting) = (&self.deeds[&id], here - merged);
         let day = self.day_until(id).into_iter().flat_map(|it| self.reviewed(it, &waiting));
-        let day = day.map(|it| it.1).collect_vec();
+        let day = day.collect_vec();
+        // A new key replaces a record that an operator's revert has brought back meanwhile.
+        let restoring = merged.iter().filter(|it| !deed.saw(it)).map(|it| &self.deeds[it]);
+        let restoring = restoring.filter(|it| it.overrules && !it.is_rejection).collect_vec();
+        let replaces = |key: &Bytes, write: &Write| {
+            !write.adds || restoring.iter().any(|it| it.writes.get(key).is_some_and(|it| it.restores))
+        };
         // A wipe puts back the keys that its crew had just added.
         let wiped = deed.writes.iter().filter(|(_, it)| it.deletes && !it.gives.is_empty());
         // A put-back to a rejected value builds on that, like any save.
@@ -390,12 +399,13 @@ impl Record {
                 && deed.pending.difference(&write.targets).any(|it| self.is_rejected(*it, key, here))
         };
         deed.writes.iter().any(follows)
-            || self.reviewed(id, &waiting).chain(wiped).any(|(_, write)| {
+            || self.reviewed(id, &waiting).chain(wiped).any(|(key, write)| {
                 deed.author == NAMED
                     || self.is_the_rest(id, write, here)
                     || self.continues_a_slip(id, write, here)
-                    || write.deletes && day.iter().filter(|it| it.deletes).count() > MOST_DELETES
-                    || !write.adds && day.iter().filter(|it| !it.adds).count() > MOST_EDITS
+                    || write.deletes && day.iter().filter(|it| it.1.deletes).count() > MOST_DELETES
+                    || replaces(key, write)
+                        && day.iter().filter(|it| replaces(it.0, it.1)).count() > MOST_EDITS
             })
     }
 

@@ -122,3 +122,52 @@ impl Branch {
         Ok((resolved, snapshot, notes))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larch_history::{Rules, Side, State, Summary};
+    use larch_tree::Tree;
+
+    use crate::Result;
+    use crate::replica::HeadEdit;
+    use crate::test_van::TestVan;
+
+    /// The authors of the sides on mainline, after a van has signed a conflict that names the depot.
+    fn authors_after_a_false_name(is_format_1: bool) -> Result<Vec<String>> {
+        let test = TestVan::new();
+        let van = &test.replica;
+        let mut edit = HeadEdit::begin(van, van.default_branch())?;
+        let side = |name: &'static str| Side {
+            value: Some(name.into()),
+            authors: vec![name.into()],
+            commits: Vec::new(),
+        };
+        let conflict = ("lot".into(), State::from_sides(["depot-1", "van"].map(side)));
+        let (session, identity) = (edit.session.clone(), van.identity(&edit.session)?);
+        edit.head.working = edit.head.working.apply(&session, [Ok(conflict)].into_iter())?;
+        let summary = Summary { author: "van".into(), branch: edit.name.clone(), ..Summary::default() };
+        let saves = (edit.head.saves(&session)?, Tree::EMPTY);
+        let mut held = edit.head.seal(&session, &identity, summary, Vec::new(), Rules::default(), saves)?;
+        if is_format_1 {
+            (held.commit.summary.tally, held.commit.rules) = (None, Rules::default());
+            (held.id, held.signature) = (held.commit.id(), held.commit.sign(&identity));
+        }
+        edit.head.tips = vec![edit.keep_own(held)?];
+        edit.finish()?;
+        test.sync();
+        let main = van.snapshot("main")?;
+        let sides = main.head.working.state(&main.session, b"lot")?.sides(None);
+        Ok(sides.into_iter().flat_map(|it| it.authors).collect())
+    }
+
+    #[test]
+    fn each_side_that_a_commit_brings_is_credited_to_its_signer() {
+        assert_eq!(authors_after_a_false_name(false).unwrap(), ["van", "van"]);
+    }
+
+    #[test]
+    #[should_panic(expected = "depot-1")]
+    fn so_is_one_in_a_commit_of_format_1() {
+        assert_eq!(authors_after_a_false_name(true).unwrap(), ["van", "van"]);
+    }
+}

@@ -202,6 +202,25 @@ impl Replica {
         if self.0.has_recalled.load(Acquire) { Ok(()) } else { self.recall_revocations() }
     }
 
+    /// The same on a depot that was restored in its original's place, and has yet to write. Any other copy may be a backup,
+    /// which a read must not change.
+    pub(in crate::replica) fn recall_if_restored(&self) -> Result<()> {
+        if self.0.has_looked_for_copy.load(Acquire) || !self.duties().judges_members {
+            return Ok(());
+        }
+        let session = self.session()?;
+        let is_new_life = self.is_fresh_copy(&session)?
+            || REVOCATION_RECORD
+                .get(&session, &())?
+                .is_some_and(|it| life(&session).is_ok_and(|now| it.life != now));
+        drop(session);
+        if is_new_life && self.file_at(&self.record_path()).is_some() {
+            self.recall_decisions()
+        } else {
+            Ok(())
+        }
+    }
+
     fn hold_for_rulings(&self, doubted: &[FactId]) -> Result<()> {
         let _turn = self.lock(Lock::Members)?;
         let (session, mut batch) = (self.session()?, Batch::default());

@@ -97,11 +97,17 @@ pub(super) fn still_shown(edit: &HeadEdit, marks: Tree, change: Change) -> Resul
             itertools::izip!(&keys, marks, change.touches(session, &keys)?).filter(|it| !it.2)
         {
             let Mark::Withdraw(targets) = Mark::read(&mark) else { continue };
-            let Some(last) = targets.last().map(|&id| edit.retained(id)).transpose()? else { continue };
-            let is_a_write = last.change.touches(session, std::slice::from_ref(key))? == [true];
-            count += u64::from(
-                is_a_write && last.change.after.state(session, key)? == change.after.state(session, key)?,
-            );
+            let mut writes = Vec::new();
+            for id in targets {
+                let change = edit.retained(id)?.change;
+                writes.extend(
+                    change.updates_of(session, std::slice::from_ref(key))?.next().transpose()?.flatten(),
+                );
+            }
+            // Writes that cancel out leave nothing for another commit to repeat.
+            if let Some((first, last)) = writes.first().zip(writes.last()) {
+                count += u64::from(first.old != last.new && last.new == change.after.state(session, key)?);
+            }
         }
     }
     Ok(count)

@@ -42,6 +42,7 @@ impl Days {
         let mut changed = BTreeMap::new();
         for gained in new.purposes_since(session, old) {
             let (id, summary, purpose) = gained?;
+            super::refills::note_merged(session, batch, (id, &summary, &purpose))?;
             let is_revert = matches!(purpose, Purpose::Reverts(_) | Purpose::RevertsSome(_));
             // A summary takes the undoing of a deletion for a new key.
             let withdrawals = match Load::of(&summary).added {

@@ -34,6 +34,8 @@ pub struct Verdict {
     pub(super) relief: BTreeMap<CommitId, Relief>,
     /// Commits that one depot has held and another has merged, with no operator's decision.
     pub(super) overtaken: BTreeSet<CommitId>,
+    /// Rejections that come too late for review to hold the saves that they uncover.
+    pub(super) uncovering: BTreeSet<CommitId>,
 }
 
 impl Verdict {
@@ -95,7 +97,9 @@ impl<'a> Reviewer<'a> {
             }
             let mut verdict = self.judge(&ready)?;
             if verdict.holds.is_empty() {
-                return Ok(Verdict { holds: all_holds, relief, ..verdict });
+                let uncovering =
+                    self.evidence.uncovering(&self.policy, &verdict.cleared, || self.read_ledgers())?;
+                return Ok(Verdict { holds: all_holds, relief, uncovering, ..verdict });
             }
             holds.append(&mut verdict.holds);
             relief.append(&mut verdict.relief);

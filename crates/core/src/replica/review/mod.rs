@@ -13,10 +13,12 @@ mod evidence;
 mod fields;
 mod fresh_starts;
 mod holding;
+mod late_rejections;
 mod limits;
 mod net;
 mod picking;
 mod prefix;
+mod refills;
 mod rejecting;
 mod rejections;
 mod runs;
@@ -104,6 +106,7 @@ pub struct Review<'a>(pub(super) &'a Replica);
 impl Review<'_> {
     /// The fleet's policy, as this replica last heard.
     pub fn policy(self) -> Result<ReviewPolicy> {
+        self.0.recall_if_restored()?;
         ReviewPolicy::in_force(&self.0.session()?)
     }
 

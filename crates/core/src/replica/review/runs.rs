@@ -13,8 +13,10 @@ use super::days::date_of;
 use super::evidence::{Evidence, Write};
 use super::limits::{Effect, Load};
 use super::net::{self, Entries, Link};
+use super::refills::MissedReverts;
 use super::rejections::{Divided, Rejection, Unheard};
 use crate::Result;
+use crate::tables::RESTORING_REVERTS;
 
 /// Each crew's waiting run as it was last read. It only grows while it is held, and is judged again at every step.
 #[derive(Default)]
@@ -22,6 +24,7 @@ pub struct KnownRuns(Mutex<BTreeMap<String, KnownRun>>);
 
 struct KnownRun {
     rejections: Vec<(CommitId, bool)>,
+    reverts: Vec<CommitId>,
     entries: Entries,
 }
 
@@ -30,8 +33,10 @@ impl Evidence<'_> {
     pub fn waiting_entries(&self, author: &str, run: &[&HeldCommit], over: &[Rejection]) -> Result<Entries> {
         let (all, rejections) =
             (&self.findings.runs.0, over.iter().map(|it| (it.held.id, it.is_in_force)).collect());
-        let mut known = Entries::new();
-        if let Some(last) = all.lock().get(author).filter(|it| it.rejections == rejections) {
+        let (mut known, reverts) = (Entries::new(), RESTORING_REVERTS.keys(self.sight.session)?);
+        if let Some(last) =
+            all.lock().get(author).filter(|it| it.rejections == rejections && it.reverts == reverts)
+        {
             let same = last.entries.iter().zip(run).take_while(|((id, _), held)| **id == held.id);
             known.extend(same.map(|((id, entry), _)| (*id, entry.clone())));
         }
@@ -39,7 +44,7 @@ impl Evidence<'_> {
             return Ok(known);
         }
         let entries = self.entries_after(known, run, over)?;
-        all.lock().insert(author.into(), KnownRun { rejections, entries: entries.clone() });
+        all.lock().insert(author.into(), KnownRun { rejections, reverts, entries: entries.clone() });
         Ok(entries)
     }
 
@@ -56,8 +61,11 @@ impl Evidence<'_> {
     ) -> Result<Entries> {
         let mut entries = Entries::from_iter(run.iter().map(|held| (held.id, Default::default())));
         let unheard = self.unheard_by(run, rejections)?;
-        let unread =
-            counted_by_summary(run).filter(|it| !known.contains_key(&it.id) && unheard[&it.id].is_empty());
+        let missed: BTreeMap<_, _> =
+            run.iter().map(|it| MissedReverts::by(self, it).map(|missed| (it.id, missed))).try_collect()?;
+        let unread = counted_by_summary(run).filter(|it| {
+            !known.contains_key(&it.id) && unheard[&it.id].is_empty() && missed[&it.id].records() == 0
+        });
         let is_read = |id| unread.map_or(!known.contains_key(&id), |it| it.id != id);
         let read = run.iter().filter(|it| is_read(it.id)).map(|&it| it.clone()).collect_vec();
         let others = BTreeSet::from_iter(run.iter().map(|it| it.id).filter(|&id| !is_read(id)));
@@ -80,6 +88,7 @@ impl Evidence<'_> {
                     let held = self.sight.commit(id)?;
                     let write =
                         update.map_or_else(|| self.write(&held, key), |it| Ok(Write::new(it, None)))?;
+                    let write = Write { effect: missed[&id].effect_of(self.sight.session, &write)?, ..write };
                     chain.push(self.link(&held, write, &unheard[&id], is_alone)?);
                 }
                 for link in chain.iter().filter(|link| unread.is_some_and(|it| it.id == link.commit)) {

@@ -42,6 +42,8 @@ pub enum SignedHold {
     Overtaken,
     /// An operator has let it past its author's revocation, which is no review of it.
     Unbarred,
+    /// It is a rejection, and has uncovered a slip in work that another depot had let through.
+    Uncovers,
 }
 
 impl SignedHold {
@@ -66,6 +68,10 @@ impl SignedHold {
     /// first hold is signed, since its later commits are judged afresh once that is decided.
     pub fn sign_new(depot: &Replica, session: &Session, verdict: &Verdict) -> Result<()> {
         let mut new = Vec::from_iter(verdict.overtaken.iter().map(|id| (*id, SignedHold::Overtaken)));
+        for &id in &verdict.uncovering {
+            let is_known = SignedHold::about(&*depot.roster(session)?, id).contains(&SignedHold::Uncovers);
+            new.extend((!is_known).then_some((id, SignedHold::Uncovers)));
+        }
         for &Hold { commit, reason, .. } in verdict.causes().unique_by(|hold| &hold.author) {
             let (HoldReason::Deletes(1..) | HoldReason::Edits(1..) | HoldReason::Member, Some(&relief)) =
                 (reason, verdict.relief.get(&commit))
@@ -117,20 +123,9 @@ impl SignedHold {
         })
     }
 
-    /// Names each commit that merged though a depot held it, until an operator has looked.
+    /// Names each commit that got past review since depots were apart, until an operator has looked.
     pub fn warnings(session: &Session, roster: &Roster) -> impl Iterator<Item = Result<String>> {
-        let overtaken = encode(&SignedHold::Overtaken);
-        let was_overtaken =
-            move |topic: &&Topic| roster.decisions(topic).any(|it| it.value() == Some(&overtaken[..]));
-        let commits = roster
-            .topics(Kind::Hold)
-            .filter(was_overtaken)
-            .filter_map(|it| decode::<CommitId>(&it.subject).ok());
-        let is_open = move |id: &CommitId| {
-            let signed = SignedHold::about(roster, *id);
-            signed.contains(&SignedHold::Overtaken) && !is_let_through(&signed)
-        };
-        commits.filter(is_open).map(move |id| {
+        let overtaken = SignedHold::Overtaken.still_open(roster).map(move |id| {
             let summary = current(session)?.mainline.ledger.summary(session, id)?;
             Ok(format!(
                 "One depot held commit {} for review or had revoked its author, but another had already merged it. Look at \
@@ -139,6 +134,25 @@ impl SignedHold {
                 id.short(),
                 summary.map_or("its author".into(), |it| it.author)
             ))
+        });
+        overtaken.chain(SignedHold::Uncovers.still_open(roster).map(|id| {
+            Ok(format!(
+                "Depots decided apart about one crew's work. Together with rejection {}, their decisions uncover earlier \
+                 saves that review would have held, and those have merged. Look at that work with `larch show --saves`, and \
+                 `larch revert --saves` what is wrong. Then `larch accept {id}` ends this warning",
+                id.short()
+            ))
+        }))
+    }
+
+    /// The commits of which a depot has signed this, and that no operator has let through.
+    fn still_open(self, roster: &Roster) -> impl Iterator<Item = CommitId> {
+        let value = encode(&self);
+        let has_it = move |topic: &&Topic| roster.decisions(topic).any(|it| it.value() == Some(&value[..]));
+        let commits = roster.topics(Kind::Hold).filter(has_it).filter_map(|it| decode(&it.subject).ok());
+        commits.filter(move |id| {
+            let signed = SignedHold::about(roster, *id);
+            signed.contains(&self) && !is_let_through(&signed)
         })
     }
 }

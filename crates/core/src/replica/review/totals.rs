@@ -9,6 +9,7 @@ use super::days::{Days, date_of};
 use super::evidence::Evidence;
 use super::limits::{Load, Totals};
 use super::net::ByDate;
+use super::refills::MissedReverts;
 use super::rejections::Rejection;
 use super::{FreshStarts, ReviewPolicy};
 use crate::Result;
@@ -32,11 +33,20 @@ impl Counting<'_> {
             *sum = sum.plus(Load::at_most(summary, held.marks.len()));
             *fewest_keys = self.evidence.keys_before(held).min(*fewest_keys);
         }
-        for (date, (load, keys)) in dates.into_iter().filter(|(_, (load, _))| load.replaced() > 0) {
+        for (date, (load, keys)) in dates {
             let day = Days::find(self.evidence.sight.session, self.author, date)?;
-            heavy.extend(
-                self.policy.may_hold(day.map_or(load, |it| load.plus(it.at_most)), keys).then_some(date),
-            );
+            let may_hold = |refills: u64| {
+                let load = load.plus(Load { overwritten: refills.min(load.added), ..Load::default() });
+                load.replaced() > 0
+                    && self.policy.may_hold(day.map_or(load, |it| load.plus(it.at_most)), keys)
+            };
+            let most_refills = || -> Result<u64> {
+                let of_date = waiting.iter().filter(|it| date_of(&it.commit.summary) == date);
+                of_date
+                    .map(|it| MissedReverts::by(self.evidence, it))
+                    .fold_ok(0, |most, it| it.records().max(most))
+            };
+            heavy.extend((may_hold(0) || may_hold(u64::MAX) && may_hold(most_refills()?)).then_some(date));
         }
         Ok(heavy)
     }
