@@ -62,6 +62,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 
 - [Keeping the ledgers that devices were given](devices-ledgers.md)
 - [A crowd of devices on one depot](a-crowd-of-devices.md)
+- [A crowd during joins, overload and faults](a-crowd-under-stress.md)
 - [A device's bytes](a-devices-bytes.md)
 - [A rush of small commits](a-rush-of-commits.md)
 - [Devices: replicas of some ranges](devices.md)

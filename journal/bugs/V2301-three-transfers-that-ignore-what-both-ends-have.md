@@ -6,6 +6,6 @@
 
 **Cause.** By reading: slices and devices' commits have their own encoders, without the vans' patches for sides and restored values. A long side is never patched against its key's value.
 
-**Fix.** None yet.
+**Fix.** By link, a device's conflicts now travel as a van's do: its 1 MB became 1.3 KB. The rest is open, and so is a device's bundle, whose format is stored.
 
-**Test.** Three scripts in `checks/open_bugs`, which are expected to fail: `a-device-downloads-each-conflicts-sides-whole.py`, `a-device-uploads-all-that-its-undo-restores.py` and `a-conflict-sends-a-long-record-whole-to-every-van.py`.
+**Test.** `a_conflict_reaches_a_device_without_the_sides_that_it_has`. Three scripts in `checks/open_bugs` are expected to fail: `a-bundle-gives-a-device-each-conflicts-sides-whole.py`, `a-device-uploads-all-that-its-undo-restores.py` and `a-conflict-sends-a-long-record-whole-to-every-van.py`.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_core::replica::LARGEST_STEP;
 use larch_delta::Effort;
-use larch_history::{Mainline, MainlineId};
+use larch_history::{Mainline, MainlineId, Version};
 use larch_tree::{Difference, KeyRange, Nodes, Tree};
 
 use super::conflict_blocks;
@@ -68,6 +68,22 @@ pub fn step_blocks(
     let contents = Section::between(nodes, old.version.contents, new.version.contents);
     let contents = larch_delta::encode(nodes, contents.base, contents.changes, effort);
     step_blocks_around(nodes, old, new, effort, unnumbered_blocks(contents))
+}
+
+/// The blocks that take a device from one slice to another. They are those of a step, with no ledger.
+pub fn slice_blocks(
+    nodes: &dyn Nodes,
+    [old, new]: [Version; 2],
+    effort: Effort,
+) -> impl Iterator<Item = larch_transfer::Result<Bytes>> {
+    let contents = Section::between(nodes, old.contents, new.contents);
+    let contents = larch_delta::encode(nodes, contents.base, contents.changes, effort);
+    // A conflict may have thousands of sides, which the strong codec would search again for each device.
+    step_blocks_around(nodes, unlisted(old), unlisted(new), Effort::Fast, unnumbered_blocks(contents))
+}
+
+fn unlisted(version: Version) -> Mainline {
+    Mainline { version, ..Mainline::default() }
 }
 
 /// An encoder's blocks, as they go on a shelf.
@@ -156,6 +172,11 @@ impl<'b> Reader<'b> {
     /// The mainline that a step's sections make of `base`, which must be `to`.
     pub fn apply_step(self, nodes: &dyn Nodes, base: Mainline, to: MainlineId) -> Result<Mainline> {
         checked(self.apply_part(nodes, base, base, &|_| ())?, to)
+    }
+
+    /// What [`slice_blocks`] make of `base`.
+    pub fn apply_slice(self, nodes: &dyn Nodes, base: Version) -> Result<Version> {
+        Ok(self.apply_part(nodes, unlisted(base), unlisted(base), &|_| ())?.version)
     }
 
     /// Applies a run of a step's blocks to `so_far`, which the blocks before them made of `base`.

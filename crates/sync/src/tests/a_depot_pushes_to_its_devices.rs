@@ -110,6 +110,50 @@ fn pushes_keep_a_limited_device_of_many_ranges_equal_to_its_part_of_mainline() {
 }
 
 #[test]
+fn a_conflict_reaches_a_device_without_the_sides_that_it_has() {
+    let fleet = Fleet::with_keys(10).without_review();
+    let edit_all = |replica: &Replica, turn: u8| {
+        home(replica)
+            .save((0..10).map(|it| Edit::put(key(it), [noise(it, 500), vec![turn]].concat())))
+            .unwrap();
+    };
+    edit_all(&fleet.depot, 0);
+    fleet.depot.integrate().unwrap();
+    let tablet = device(&fleet, "tablet", &keys(0..10));
+    edit_all(&fleet.depot, 1);
+    edit_all(&tablet, 2);
+    let received = fleet.sync(&tablet).traffic.received;
+    assert!(main_of(&tablet).conflict_count() == 10 && is_a_slice(&tablet, &fleet.depot));
+    assert!(received < 10 * 500, "{received}");
+}
+
+#[test]
+fn devices_that_name_one_unknown_ledger_share_the_search_for_it() {
+    let [one, many] = [1, 12].map(|count| {
+        let fleet = Fleet::with_keys(10);
+        let depots = ["depot-2", "depot-3"].map(|name| fleet.join(name, Role::Depot));
+        home(&fleet.depot).put(key(1), "only at the first depot").unwrap();
+        fleet.depot.integrate().unwrap();
+        let devices =
+            Vec::from_iter((0..count).map(|it| device(&fleet, &format!("tablet-{it}"), &keys(0..10))));
+        // They know the devices, so that only the search crosses their link.
+        let facts =
+            Vec::from_iter(fleet.depot.roster(&fleet.depot.session().unwrap()).unwrap().facts().cloned());
+        depots.iter().for_each(|depot| depot.learn(facts.clone()).unwrap());
+        simulate(async {
+            let [second, third] = depots.each_ref().map(running);
+            link(&third, &second);
+            sleep(Duration::from_secs(10)).await;
+            let before = traffic(&third).received;
+            devices.iter().for_each(|it| _ = linked(it, &second));
+            sleep(Duration::from_secs(1)).await;
+            traffic(&third).received - before
+        })
+    });
+    assert!(0 < one && many < 2 * one, "{one} grew to {many}");
+}
+
+#[test]
 fn a_device_that_cannot_use_a_push_asks_instead() {
     let fleet = Fleet::with_keys(100);
     let tablet = device(&fleet, "tablet", &keys(0..10));

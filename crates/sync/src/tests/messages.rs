@@ -94,6 +94,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         is_behind: Some(true),
         lacks_history: None,
         fitness: None,
+        ticked_to: None,
         is_busy: false,
         cannot_store: false,
         sought_hops: None,
@@ -148,6 +149,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         ("notice of a part", encode(&Notice::News(Box::new(News { vouchers, ..News::default() })))),
         ("notice ruling", encode(&Notice::Ruling(ruling))),
         ("notice outline", encode(&Notice::Outline(vec![(1, [1; 16]), (300, [2; 16])]))),
+        ("notice newcomers", encode(&Notice::Newcomers(Vec::new()))),
         ("notice facts", encode(&Notice::Facts { page: Vec::new(), has_more: true })),
         (
             "notice of members",

@@ -28,6 +28,7 @@ mod depots_share_the_decoding;
 mod every_message_reads_back;
 mod false_commits_never_block_mainline;
 mod joins_cost_no_square;
+mod joins_hold_no_work_up;
 mod lies_about_history_merge_the_same_everywhere;
 mod limits_bind_a_device_that_ignores_them;
 mod links_that_drop;

@@ -29,6 +29,10 @@ enum Hangs {
 const STAGES: [Hangs; 3] = [Hangs::AtOnce, Hangs::AfterHello, Hangs::AfterNews];
 
 fn link_to_hung(from: &Replica, to: &Replica, hangs: Hangs) -> Link {
+    link_to_hung_after(from, to, hangs, News::default())
+}
+
+fn link_to_hung_after(from: &Replica, to: &Replica, hangs: Hangs, news: News) -> Link {
     let (near, far) = tokio::io::duplex(1 << 16);
     let mut far = Link::over(far, from.key());
     let caller = far.caller.clone();
@@ -40,7 +44,7 @@ fn link_to_hung(from: &Replica, to: &Replica, hangs: Hangs) -> Link {
     if hangs >= Hangs::AfterNews {
         let head = HEAD.get(&to.session().unwrap(), &()).unwrap();
         let distance = (to.role() == Role::Van).then_some(1);
-        tell(&caller, &Notice::News(Box::new(News { head, distance, ..News::default() })));
+        tell(&caller, &Notice::News(Box::new(News { head, distance, ..news })));
     }
     tokio::spawn(async move {
         while hangs == Hangs::SayingItIsBusy && !caller.is_closed() {
@@ -303,4 +307,25 @@ fn small_attachments_overtake_a_large_one() {
         assert!(!is_home(video));
         within(150, linked, || is_home(video)).await;
     });
+}
+
+#[test]
+fn followers_that_lag_together_say_so() {
+    for (leaders_ticks, is_unfit) in [(None, false), (Some(1000), true)] {
+        let fleet = Fleet::with_keys(10);
+        let others = ["depot-0", "depot-2", "depot-3"].map(|name| fleet.join(name, Role::Depot));
+        let unsent = commit_edit(&home(&others[0]), Edit::put("theirs", "1"));
+        drop(fleet.served);
+        simulate(async {
+            let node = running(&fleet.depot);
+            for (other, ticked_to) in others.iter().zip([leaders_ticks, None, None]) {
+                let news = News { ticked_to, offers: vec![unsent], ..News::default() };
+                let (node, link) =
+                    (node.clone(), link_to_hung_after(&fleet.depot, other, Hangs::AfterNews, news));
+                tokio::spawn(async move { node.converse(link).await });
+            }
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(node.health().unwrap().is_slow, is_unfit);
+        });
+    }
 }

@@ -99,6 +99,23 @@ impl Roster {
         self.has(fact) || fact.check(self.fleet).is_ok()
     }
 
+    /// Whether the fact admits a van of whose name and key nothing else is known. A van shows its own certificate, so
+    /// such a fact changes nobody's standing, and no other fact about it can have come first.
+    pub fn is_newcomer(&self, fact: &Fact) -> bool {
+        let Fact::Admitted(member) = fact else { return false };
+        let key = member.key();
+        member.role() == Role::Van
+            && self.named.get(member.name()).into_iter().flatten().all(|it| *it == key)
+            && self.about.get(&key).into_iter().flatten().all(|place| *self.log[*place] == *fact)
+            && self.vet(member).is_ok()
+    }
+
+    /// Whether it has learned of nothing but [newcomers](Roster::is_newcomer) since it was `earlier`.
+    pub fn has_only_newcomers_since(&self, earlier: &Roster) -> bool {
+        self.recovery_key == earlier.recovery_key
+            && self.facts_after(earlier.fact_count()).all(|fact| self.is_newcomer(fact))
+    }
+
     /// The fleet that it describes.
     pub fn fleet(&self) -> FleetId {
         self.fleet

@@ -87,8 +87,13 @@ impl Node {
     async fn follow_recipes(&self, heard_by: Instant) -> Result<()> {
         let recipes = self.recipes.heard_by(heard_by);
         self.write(move |node| {
-            node.recipes.forget(&node.rebuild_ledgers(recipes.iter().map(|it| &**it))?);
-            if node.view().strays > 0 { make_up_for_footings(&node.replica) } else { Ok(()) }
+            let done = node.rebuild_ledgers(recipes.iter().map(|it| &**it))?;
+            node.recipes.forget(&done);
+            if node.view().strays > 0 && !done.is_empty() {
+                make_up_for_footings(&node.replica)
+            } else {
+                Ok(())
+            }
         })
         .await
     }

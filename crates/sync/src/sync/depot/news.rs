@@ -22,6 +22,7 @@ impl Depot {
         telling.fresh_starts();
         self.tell_course(telling);
         telling.heir_lapses();
+        telling.ticks();
         let lacks = telling.view.lacks_history || self.is_passing_copy.load(Relaxed);
         telling.news.lacks_history =
             (std::mem::replace(&mut telling.told.lacks_history, lacks) != lacks).then_some(lacks);
@@ -52,9 +53,10 @@ impl Depot {
             let fresh = self.until(None, |view| {
                 let is_behind = self.state.is_behind.load(Relaxed);
                 let word = (view.head, view.holds.clone(), is_behind, self.search.lock().clone());
-                let is_stale = last
-                    .as_ref()
-                    .is_some_and(|(roster, old)| Arc::ptr_eq(roster, &view.roster) && *old == word);
+                let is_stale = last.as_mut().is_some_and(|(roster, old)| {
+                    let earlier = std::mem::replace(roster, view.roster.clone());
+                    view.roster.has_only_newcomers_since(&earlier) && *old == word
+                });
                 (!is_stale).then(|| (view.roster.clone(), word))
             });
             last = Some(fresh.await);

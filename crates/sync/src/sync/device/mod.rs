@@ -72,6 +72,11 @@ impl Slicing {
 }
 
 impl Node {
+    /// For how long its devices have been put off, while crews' days merge.
+    pub(in crate::sync) fn rush_so_far(&self) -> Duration {
+        self.slicing.serving.outlook(self).rush_so_far()
+    }
+
     pub(in crate::sync) fn as_device(&self) -> Option<Device> {
         self.slicing.is_device().then(|| self.with(self.slicing.device.clone()))
     }

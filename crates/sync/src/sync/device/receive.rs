@@ -85,22 +85,14 @@ impl Device {
         &self,
         server: &Peer,
         session: Session,
-        mut version: Version,
+        base: Version,
         delta: Load,
     ) -> Result<Option<Version>> {
         let applying = async {
             if let Some(parcel) = delta.parcel() {
                 self.swarm.fetch(parcel, server.name()).await?;
             }
-            self.work(move |device| {
-                delta.unpack(device, |mut reader| {
-                    for tree in version.trees_mut() {
-                        *tree = reader.apply(&session, *tree)?;
-                    }
-                    Ok(version)
-                })
-            })
-            .await
+            self.work(move |device| delta.unpack(device, |reader| reader.apply_slice(&session, base))).await
         };
         match applying.await {
             Err(error @ (Error::Malformed(_) | Error::Delta(_) | Error::Transfer(_)))

@@ -48,6 +48,12 @@ impl Telling<'_> {
         self.told.heir_lapses.extend(&self.news.heir_lapses);
     }
 
+    pub fn ticks(&mut self) {
+        if self.view.ticking_since.is_some() && self.told.ticked_to != self.view.commits {
+            (self.told.ticked_to, self.news.ticked_to) = (self.view.commits, Some(self.view.commits));
+        }
+    }
+
     pub fn holds(&mut self, holds: HeardHolds) {
         if self.told.holds != holds {
             self.told.holds = holds.clone();
@@ -175,7 +181,7 @@ impl Node {
     fn news_for_any_peer(&self, peer: &Peer, view: &View, told: &mut Told) -> News {
         let taken = std::mem::take(&mut peer.state().taken);
         let mut news =
-            News { facts: told.facts.take_untold(&view.roster, peer.is_depot()), taken, ..News::default() };
+            News { facts: self.untold_facts(peer, &view.roster, &mut told.facts), taken, ..News::default() };
         // An unfinished clone may not have the changes behind its mainline, so it does not offer it.
         let may_name_head = (view.branch.is_some() || told.is_parting) && !peer.is_device();
         news.head = view.head.filter(|&head| may_name_head && told.note_head(head));

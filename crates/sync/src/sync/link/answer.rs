@@ -133,6 +133,10 @@ impl Node {
                 peer.state().calls.by_peer = Some(known.clone());
                 encode(&self.work(move |node| CallBatch::after(&node.replica, &known)).await?)
             }
+            Request::Outline => {
+                peer.certificate.require_depot()?;
+                encode(&super::newcomers::outline_of(&self.view().roster))
+            }
             Request::Delays => {
                 peer.certificate.require_depot()?;
                 encode(&self.worst_delays())

@@ -78,6 +78,7 @@ impl Node {
             ended = &mut listening => ended,
             never = in_role => match never {},
             ended = announcing => ended,
+            ended = self.keep_swapping_newcomers(peer) => ended,
             never = self.keep_seeking_ledgers(peer) => match never {},
             never = self.keep_pulling(peer) => match never {},
             ended = self.keep_asking_for_offers(peer) => ended,
@@ -144,6 +145,7 @@ impl Node {
     pub(in crate::sync) async fn hear(&self, peer: &Peer, notice: Notice) -> Result<()> {
         match notice {
             Notice::News(news) => self.hear_news(peer, *news).await,
+            Notice::Newcomers(admissions) => self.hear_newcomers(peer, admissions).await,
             Notice::Renewed(certificate) => {
                 self.write(|node| node.replica.adopt_certificate(certificate)).await
             }
@@ -184,6 +186,7 @@ impl Node {
             is_behind: _,
             lacks_history,
             fitness: _,
+            ticked_to: _,
             is_busy: _,
             is_resting: _,
             cannot_store: _,
@@ -210,10 +213,7 @@ impl Node {
         {
             facts.push(Fact::Admitted(peer.certificate.clone()));
         }
-        if !facts.is_empty() {
-            peer.told.lock().facts.hear(&facts);
-            self.write(|node| node.replica.learn(facts)).await?;
-        }
+        self.hear_facts(peer, facts).await?;
         let roster = self.view().roster.clone();
         roster.standing(&peer.certificate)?;
         // A restored depot rejoins the fleet only by a link that has its facts.

@@ -79,6 +79,8 @@ pub enum Notice {
     Push(Box<Push>),
     /// From a device: it has ended a round or taken a push, holds that slice, and waits for the next.
     Ready(SliceName),
+    /// Between depots: admissions that nothing after them depends on.
+    Newcomers(Vec<Fact>),
     /// One of a later release, which is skipped. New notices go just above this.
     #[serde(other)]
     Unknown,
@@ -186,6 +188,8 @@ tagged! {
         300 => large_offers: Vec<usize>,
         /// Whether the sender is fit to serve.
         380 => fitness: Option<Fitness>,
+        /// From one depot to another: how many commits its latest tick has.
+        381 => ticked_to: Option<u64>,
     }
 }
 
@@ -280,6 +284,8 @@ tagged! {
         300 => Run { 1 => order: crate::sync::commits::runs::Order },
         /// Answer: [`Delays`](crate::sync::waiting::fitness::Delays). Only a depot may ask.
         380 => Delays,
+        /// Answer: [`Outline`], of all the answerer's facts. Only a depot may ask.
+        150 => Outline,
     }
 }
 

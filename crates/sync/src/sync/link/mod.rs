@@ -11,6 +11,7 @@ pub(super) mod errands;
 pub(super) mod greeting;
 pub(super) mod lend;
 pub(crate) mod message;
+mod newcomers;
 pub(super) mod offering;
 pub(super) mod orders;
 pub(super) mod peer;

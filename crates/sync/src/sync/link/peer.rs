@@ -106,6 +106,8 @@ pub struct PeerState {
     pub has_slice_news: bool,
     /// A slice that it has sent this device unasked.
     pub pushed: Option<Box<crate::exchange::slices::Push>>,
+    /// The admissions that it has told of, and that have yet to be stored.
+    pub newcomers: Vec<larch_trust::Fact>,
     /// Whether it is a depot that has yet to take some commits of its mainline, and so is no copy of them.
     pub lacks_history: bool,
     pub conduct: Conduct,
@@ -152,6 +154,7 @@ pub struct Told {
     pub lacks_history: bool,
     pub fitness: crate::sync::waiting::fitness::Fitness,
     pub is_resting: bool,
+    pub ticked_to: u64,
 }
 
 impl Told {
@@ -342,6 +345,11 @@ impl PeerState {
 
     pub fn commits(&self) -> u64 {
         self.head.map(|head| head.claim.commits).or(self.sliced_at.map(|(_, commits)| commits)).unwrap_or(0)
+    }
+
+    /// A depot's head leaves out the ticks since its last step.
+    pub fn commits_merged(&self) -> u64 {
+        self.commits().max(self.conduct.ticked_to)
     }
 
     pub fn counts(&self) -> bool {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::sync::Node;
 use crate::sync::link::conversation::next_known;
 use crate::sync::link::message::{Notice, tell};
+use crate::sync::link::newcomers::tell_of_newcomers;
 use crate::sync::link::peer::Peer;
 use crate::{Error, Result};
 
@@ -26,6 +27,8 @@ pub struct ToldFacts {
     first: Vec<Fact>,
     /// How many of the roster's facts, in order, it has or is about to have.
     count: u64,
+    /// The first count that left out another depot's [newcomer](super::newcomers), which the peer may lack.
+    held_back_from: Option<u64>,
     /// Those that it sent, so that they are not sent back.
     heard: BTreeSet<FactId>,
     pub are_withheld: bool,
@@ -37,16 +40,17 @@ impl ToldFacts {
         (self.first, self.are_withheld) = (Vec::new(), true);
     }
 
-    pub fn hear(&mut self, facts: &[Fact]) {
-        self.heard = facts.iter().map(Fact::id).collect();
+    pub fn has_held_back(&self) -> bool {
+        self.held_back_from.is_some()
     }
 
-    pub fn take_untold(&mut self, roster: &Roster, is_depot: bool) -> Vec<Fact> {
-        let mut untold = std::mem::take(&mut self.first);
-        let new = roster.facts_after(self.count).filter(|fact| is_depot || fact.for_vans());
-        untold.extend(new.filter(|fact| !self.heard.contains(&fact.id())).cloned());
-        self.count = self.count.max(roster.fact_count());
-        untold
+    /// Those of the admissions that were held back which `roster` has.
+    pub fn take_held_back<'a>(&mut self, roster: &'a Roster) -> impl Iterator<Item = &'a Fact> + use<'a> {
+        let end = self.count.min(roster.fact_count());
+        let start = self.held_back_from.unwrap_or(end);
+        self.held_back_from = self.held_back_from.map(|it| it.max(end)).filter(|&it| it < self.count);
+        let facts = roster.facts_after(start).dropping_back(roster.facts_after(end).count());
+        facts.filter(|fact| matches!(fact, Fact::Admitted(_)))
     }
 }
 
@@ -83,6 +87,49 @@ impl Ruled {
 }
 
 impl Node {
+    /// The facts that must reach `peer` before any more work. It is told of newcomers at once, in notices of their own.
+    pub(super) fn untold_facts(&self, peer: &Peer, roster: &Roster, told: &mut ToldFacts) -> Vec<Fact> {
+        if told.are_withheld {
+            return Vec::new();
+        }
+        let new = roster.facts_after(told.count).filter(|fact| peer.is_depot() || fact.for_vans());
+        let new = Vec::from_iter(new.filter(|fact| !told.heard.contains(&fact.id())));
+        let mut untold = std::mem::take(&mut told.first);
+        if self.swaps_newcomers_with(peer) && new.iter().all(|fact| roster.is_newcomer(fact)) {
+            let is_own = |fact: &&Fact| fact.signer() == Some(self.replica.key());
+            if !told.has_held_back() && !new.iter().all(is_own) {
+                told.held_back_from = Some(told.count);
+                peer.changed.notify_waiters();
+            }
+            tell_of_newcomers(peer, new.into_iter().filter(is_own));
+        } else {
+            // Peers keep the order of learning, by which they tell an heir.
+            tell_of_newcomers(peer, told.take_held_back(roster));
+            untold.extend(new.into_iter().cloned());
+        }
+        told.count = told.count.max(roster.fact_count());
+        untold
+    }
+
+    /// Returns once they are stored, after the newcomers that the peer told of before them.
+    pub(super) async fn hear_facts(&self, peer: &Peer, mut facts: Vec<Fact>) -> Result<()> {
+        let roster = self.view().roster.clone();
+        facts.retain(|fact| !roster.has(fact));
+        if facts.is_empty() {
+            return Ok(());
+        }
+        peer.told.lock().facts.heard = facts.iter().map(Fact::id).collect();
+        let earlier = peer.state().newcomers.clone();
+        self.store_facts([earlier, facts].concat()).await
+    }
+
+    /// Every depot passes facts on, so most that come are known, and need no lock.
+    pub(super) async fn store_facts(&self, mut facts: Vec<Fact>) -> Result<()> {
+        let roster = self.view().roster.clone();
+        facts.retain(|fact| !roster.has(fact));
+        if facts.is_empty() { Ok(()) } else { self.write(|node| node.replica.learn(facts)).await }
+    }
+
     /// The later ruling crosses before either end judges the other, since it may be what lets that end back in.
     pub(in crate::sync) async fn swap_rulings(
         &self,
@@ -120,7 +167,7 @@ impl Node {
                 _ => return Err(out_of_turn()),
             };
             peer.told.lock().facts.heard.extend(page.iter().map(Fact::id));
-            self.write(|node| node.replica.learn(page)).await?;
+            self.store_facts(page).await?;
             self.view().roster.standing(&peer.certificate)?;
             if !has_more && !will_send_more {
                 return Ok(());

@@ -17,6 +17,7 @@ pub struct Conduct {
     /// Whether it is a depot that lacks what another had some seconds ago.
     pub is_behind: bool,
     pub fitness: Fitness,
+    pub ticked_to: u64,
     /// Whether it is a depot that has stopped answering pings.
     pub is_silent: bool,
     /// Whether it is a van that lets small steps go by.
@@ -37,6 +38,7 @@ impl Conduct {
     pub fn hear(&mut self, news: &News, now: Instant) {
         self.is_behind = news.is_behind.unwrap_or(self.is_behind);
         self.fitness = news.fitness.unwrap_or(self.fitness);
+        self.ticked_to = news.ticked_to.unwrap_or(self.ticked_to);
         self.is_resting = news.is_resting.unwrap_or(self.is_resting);
         self.cannot_store = news.cannot_store || self.cannot_store && news.taken.is_empty();
         self.has_unnoted_refusal |= news.cannot_store;

@@ -2,11 +2,13 @@
 //!
 //! No delay is wrong in itself, since machines and nights differ. So a depot that is slow asks the others how they fare,
 //! and calls itself unfit only if at least half of them are far quicker. Its members then have somewhere to go, and
-//! never all go to the one depot that is idle.
+//! never all go to the one depot that is idle. A depot that cannot keep up with the furthest sends away more of its
+//! devices the further it falls behind, so it stops as soon as it has shed enough.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -30,6 +32,10 @@ const READINGS: usize = 4;
 /// Shorter delays hold nobody up.
 const NOTICED: Delays =
     Delays { write: Duration::from_millis(50), queue: Duration::from_secs(1), lag: Duration::from_secs(6) };
+/// Devices come in waves, which reach the depots some seconds apart. So a queue counts for this long after it has gone.
+const WAVE: Duration = Duration::from_secs(10);
+/// A shorter wait costs a device less than a move.
+const WORTH_LEAVING: Duration = Duration::from_secs(4);
 /// A disk is slow once so many probes in a row have been, or fewer that took this long in all.
 const SLOW_RUN: (usize, Duration) = (6, Duration::from_secs(3));
 const FAR_QUICKER: u32 = 4;
@@ -49,7 +55,7 @@ pub enum Fitness {
     CutOff,
     /// Its mainline is well behind those of the other depots.
     Lagging,
-    /// It has too many devices to answer. Only those that should leave are told, and the rest hear `Busy`.
+    /// It has too many devices to answer them, or to keep up beside them. Only those that should leave are told, and the rest hear `Busy`.
     Overloaded,
     /// Its disk or its processor is far slower than the other depots'.
     Slow,
@@ -97,6 +103,17 @@ struct Verdict {
     fitness: Fitness,
     /// If overloaded: how many depots are to share its members with it.
     helpers: u8,
+    /// How many in 256 of its devices should leave, since it does not keep up with the furthest depot.
+    shed: u16,
+}
+
+/// For a depot with `ours` commits that is `lag` behind the furthest of the `others`. At first it is no more than
+/// would double the load of those that keep up.
+fn share_to_shed(lag: Duration, ours: u64, others: &[u64]) -> u16 {
+    let halfway = ours.midpoint(others.iter().copied().max().unwrap_or(0));
+    let ahead = others.iter().filter(|&&it| it > halfway).count();
+    let share = lag.div_duration_f32(NOTICED.lag) * ahead as f32 / (others.len() + 1 - ahead) as f32;
+    if lag < NOTICED.lag { 0 } else { (256.0 * share.min(1.0)).round() as u16 }
 }
 
 impl Verdict {
@@ -108,19 +125,28 @@ impl Verdict {
         };
         let (fitness, helpers) = match (quicker(|it| it.write), quicker(|it| it.queue)) {
             (1.., _) => (Fitness::Slow, 0),
-            (_, helpers @ 1..) => (Fitness::Overloaded, helpers as u8),
+            (_, helpers @ 1..) if own.queue >= WORTH_LEAVING => (Fitness::Overloaded, helpers as u8),
             _ if own.lag >= NOTICED.lag => (Fitness::Lagging, 0),
             _ if is_cut_off => (Fitness::CutOff, 0),
             _ if own.queue >= NOTICED.queue => (Fitness::Busy, 0),
             _ => (Fitness::Sound, 0),
         };
-        Verdict { fitness, helpers }
+        Verdict { fitness, helpers, shed: 0 }
     }
 
     /// A member's `lot` never changes, so a depot that stays overloaded does not go on to empty itself.
     fn told_to_member(self, lot: u8) -> Fitness {
         let stays = u32::from(lot) * (u32::from(self.helpers) + 1) < 256;
         if self.fitness == Fitness::Overloaded && stays { Fitness::Busy } else { self.fitness }
+    }
+
+    fn told_to_device(self, lot: u8) -> Fitness {
+        let is_shed = u16::from(lot) + self.shed >= 256;
+        self.told_to_member(lot).max(if is_shed { Fitness::Overloaded } else { Fitness::Sound })
+    }
+
+    fn at_worst(self) -> Fitness {
+        self.told_to_device(u8::MAX)
     }
 }
 
@@ -168,6 +194,9 @@ pub struct Checkup {
     readings: VecDeque<Delays>,
     verdict: Verdict,
     slow_until: Option<Instant>,
+    busy_until: Option<Instant>,
+    /// How long devices were waiting at each reading of the last wave, whether they had been put off or had queued.
+    waits: VecDeque<(Instant, Duration)>,
     /// The first and the last of the verdicts in a row that found it unfit.
     unfit: Option<(Instant, Instant)>,
 }
@@ -180,14 +209,29 @@ impl Checkup {
         Delays { lag: reading.lag, ..self.readings.iter().fold(reading, |all, &it| all.each(it, Ord::min)) }
     }
 
+    fn note_wait(&mut self, now: Instant, wait: Duration) {
+        self.waits.retain(|&(at, _)| now - at < WAVE);
+        self.waits.push_back((now, wait));
+    }
+
+    /// The greatest of each delay of late, with those of `now`.
+    fn worst(&self, now: Delays) -> Delays {
+        let queue = self.waits.iter().map(|&(_, wait)| wait).fold(now.queue, Ord::max);
+        self.readings.iter().fold(Delays { queue, ..now }, |all, &it| all.each(it, Ord::max))
+    }
+
     /// Says whether that changes what peers are told.
     fn conclude(&mut self, now: Instant, mut verdict: Verdict) -> bool {
-        let is_unfit = verdict.fitness >= Fitness::Lagging;
+        let is_unfit = verdict.at_worst() >= Fitness::Lagging;
         self.unfit = is_unfit.then(|| (self.unfit.map_or(now, |(first, _)| first), now));
         if verdict.fitness == Fitness::Slow {
             self.slow_until = Some(now + SLOW_FOR_AT_LEAST);
         } else if self.slow_until.is_some_and(|until| now < until) {
             verdict = self.verdict;
+        } else if verdict.fitness == Fitness::Busy {
+            self.busy_until = Some(now + WAVE);
+        } else if self.busy_until.is_some_and(|until| now < until) {
+            verdict.fitness = verdict.fitness.max(Fitness::Busy);
         }
         std::mem::replace(&mut self.verdict, verdict) != verdict
     }
@@ -216,18 +260,27 @@ fn is_cut_off(answering: usize, met: usize) -> bool {
     2 * (answering + 1) < met + 1
 }
 
+/// Whether some commits wait to be merged, or to be fetched from the `depots`.
+fn has_work(view: &View, depots: &[Arc<Peer>]) -> bool {
+    view.unheld().nth(view.strays).is_some() || depots.iter().any(|it| !it.state().has_nothing_to_pull())
+}
+
 impl Node {
     pub(in crate::sync) fn fitness(&self) -> Fitness {
         if self.vitals.is_disk_down() { Fitness::Stalled } else { self.vitals.checkup.lock().verdict.fitness }
     }
 
     pub(in crate::sync) fn fitness_told_to(&self, peer: &Peer) -> Fitness {
-        match self.fitness() {
-            Fitness::Overloaded if !peer.is_depot() => {
-                let lot = digest("larch lot", &(self.replica.name(), peer.name())).0[0];
-                self.vitals.checkup.lock().verdict.told_to_member(lot)
-            }
-            fitness => fitness,
+        let Checkup { verdict, unfit, .. } = *self.vitals.checkup.lock();
+        if self.vitals.is_disk_down() || peer.is_depot() || verdict.at_worst() != Fitness::Overloaded {
+            return self.fitness();
+        }
+        let lot = digest("larch lot", &(self.replica.name(), peer.name())).0[0];
+        match unfit {
+            _ if !peer.is_device() => verdict.told_to_member(lot),
+            // Devices would otherwise move from one overloaded depot to the next.
+            Some((first, _)) if peer.since > first => verdict.at_worst(),
+            _ => verdict.told_to_device(lot),
         }
     }
 
@@ -235,7 +288,7 @@ impl Node {
     pub(in crate::sync) fn worst_delays(&self) -> Delays {
         let write = self.vitals.probes.lock().at_worst(Instant::now());
         let now = Delays { write, queue: self.vitals.queue(), lag: Duration::ZERO };
-        self.vitals.checkup.lock().readings.iter().fold(now, |all, &it| all.each(it, Ord::max))
+        self.vitals.checkup.lock().worst(now)
     }
 
     /// The tasks of its links may all be waiting for the disk, so this does not leave the telling to them.
@@ -251,7 +304,8 @@ impl Node {
 
     /// A depot's task.
     pub(in crate::sync) async fn judge_own_fitness(&self) -> Infallible {
-        let (mut lag, mut met) = (Lag::default(), BTreeSet::new());
+        let (mut behind_middle, mut behind_ticks, mut met) =
+            (Lag::default(), Lag::default(), BTreeSet::new());
         loop {
             let due = Instant::now() + READ_EVERY;
             sleep(READ_EVERY).await;
@@ -263,22 +317,32 @@ impl Node {
             let has_lost_all = depots.is_empty() && view.has_met_a_depot;
             let met = if has_lost_all { view.roster.depots().count().saturating_sub(1) } else { met.len() };
 
-            let commits =
-                depots.iter().map(|it| it.state().commits()).sorted_unstable().nth(depots.len() / 2);
-            let lag = lag.note(Instant::now(), view.commits, commits.unwrap_or(0));
+            let commits = depots.iter().map(|it| it.state().commits_merged()).sorted_unstable().collect_vec();
+            let middle = commits.get(commits.len() / 2).copied().unwrap_or(0);
+            let lag = behind_middle.note(Instant::now(), view.commits, middle);
+            // Only ticks count, since followers end a large step well after their leader however few devices they have.
+            let ticks = depots.iter().map(|it| it.state().conduct.ticked_to).max();
+            let ticks = ticks.filter(|_| has_work(&view, &depots)).unwrap_or(0);
+            let shed =
+                share_to_shed(behind_ticks.note(Instant::now(), view.commits, ticks), view.commits, &commits);
             // A timer that is late shows a wait for the processor.
             let reading = Delays { write: due.elapsed(), queue: self.vitals.queue(), lag };
+            let wait = reading.queue.max(self.rush_so_far());
+            self.vitals.checkup.lock().note_wait(Instant::now(), wait);
             let mut own = self.vitals.checkup.lock().note(reading);
             own.write = own.write.max(self.vitals.probes.lock().at_best(Instant::now()));
             let mut others = Vec::new();
-            if own.write >= NOTICED.write || own.queue >= NOTICED.queue {
+            if own.write >= NOTICED.write || own.queue >= WORTH_LEAVING {
                 let answers = depots.iter().map(|it| timeout(2 * BEAT, ask(&it.caller, &Request::Delays)));
                 let answers = join_all(answers).await.into_iter();
                 others.extend(answers.map(|it| it.ok().and_then(Result::ok).unwrap_or(own)));
             }
-            let verdict = Verdict::of(own, &others, is_cut_off(depots.len(), met));
+            let verdict = Verdict { shed, ..Verdict::of(own, &others, is_cut_off(depots.len(), met)) };
+            let said = self.vitals.checkup.lock().verdict.at_worst();
             if self.vitals.checkup.lock().conclude(Instant::now(), verdict) {
-                tracing::info!("this depot says that {}", self.fitness());
+                if verdict.at_worst() != said {
+                    tracing::info!("this depot says that {}", verdict.at_worst());
+                }
                 self.tell_fitness();
             }
         }
@@ -327,6 +391,38 @@ mod tests {
         assert_eq!(leaving(&[queues(0); 7]), 224);
         assert_eq!(leaving(&[queues(3); 7]), 0);
         assert_eq!(leaving(&[queues(0), queues(8), queues(8)]), 0);
+    }
+
+    #[test]
+    fn a_wave_that_reaches_two_depots_some_seconds_apart_moves_nobody() {
+        let (mut checkups, start) = (<[Checkup; 2]>::default(), Instant::now());
+        let said = (0..30).map(|second: u64| {
+            let now = start + Duration::from_secs(second);
+            let own =
+                [0, 8].map(|begins| queues(second.checked_sub(begins).filter(|&it| it < 12).unwrap_or(0)));
+            let [_, later] = [0, 1].map(|it| {
+                checkups[it].note_wait(now, own[it].queue);
+                checkups[it].note(own[it])
+            });
+            let verdict = Verdict::of(later, &[checkups[0].worst(own[0])], false);
+            checkups[1].conclude(now, verdict);
+            checkups[1].verdict.fitness
+        });
+        let changes = Vec::from_iter(said.enumerate().dedup_by(|one, next| one.1 == next.1));
+        assert_eq!(changes, [(0, Fitness::Sound), (12, Fitness::Busy), (29, Fitness::Sound)]);
+    }
+
+    #[test]
+    fn followers_that_lag_together_shed_more_the_further_they_fall_behind() {
+        let leaving = |seconds, others: &[u64]| {
+            let verdict = Verdict {
+                shed: share_to_shed(Duration::from_secs(seconds), 1000, others),
+                ..Verdict::default()
+            };
+            (0..=255).filter(|&lot| verdict.told_to_device(lot) == Fitness::Overloaded).count()
+        };
+        assert_eq!([5, 6, 12, 18].map(|it| leaving(it, &[900, 1100, 5000])), [0, 85, 171, 256]);
+        assert_eq!(leaving(6, &[4900, 5000, 5000]), 256);
     }
 
     #[test]

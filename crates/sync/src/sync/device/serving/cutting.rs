@@ -10,6 +10,7 @@ use itertools::Itertools;
 use larch_core::proof::stamp_of;
 use larch_core::replica::coverage::Wanted;
 use larch_core::replica::{commit_if_any, current};
+use larch_delta::Effort;
 use larch_history::{CommitId, Ledger, Mainline, Version};
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, KeyRange};
@@ -19,7 +20,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Host;
 use crate::exchange::packing::blocks_of;
-use crate::exchange::sections::blocks_between;
+use crate::exchange::sections::slice_blocks;
 use crate::exchange::slices::{Answer, Ask, Cut, Cutter, Load, Returned, Shortcuts};
 use crate::sync::role::Acting;
 use crate::sync::waiting::patience::Awaited;
@@ -29,11 +30,17 @@ use crate::{Access, Result};
 const MOST_EDITS_IN_A_DELTA: usize = 100_000;
 /// A device hangs up on a server that leaves a call unanswered for much longer.
 const LONGEST_QUEUE: Duration = Duration::from_secs(40);
+const LONG_QUEUE: Duration = Duration::from_millis(500);
 const MOST_DELTAS_KEPT: usize = 1024;
 
 /// Recent deltas, by the stamps of their two ends, so that devices with the same ranges share one.
 pub type Deltas = Mutex<BTreeMap<[Hash; 2], Load>>;
 pub type Place = BoxFuture<'static, Option<OwnedSemaphorePermit>>;
+
+/// The strong codec spares one device a moment on its link, and costs all that queue behind it as much.
+pub fn effort_after(queued: Instant) -> Effort {
+    if queued.elapsed() < LONG_QUEUE { Effort::Strong } else { Effort::Fast }
+}
 
 impl Host {
     pub(super) async fn slice_for(&self, ask: Ask) -> Result<Answer> {
@@ -66,15 +73,16 @@ impl Host {
         };
         self.state.awaited.lock()[1] = awaited;
         // Somebody is waiting for a first copy, a new range or a one-off sync, so those do not queue.
-        let mut _cutter = None;
+        let (mut _cutter, mut effort) = (None, Effort::Strong);
         if can_wait && ask.held.is_some() {
             let cutters = self.state.serving.cutters.clone();
+            let (queued, has_queued_before) = (Instant::now(), place.is_some());
             let mut place = place.unwrap_or_else(|| cutters.acquire_owned().map(Result::ok).boxed());
             let Ok(cutter) = timeout(LONGEST_QUEUE, &mut place).await else {
                 *self.state.place.lock() = Some(place);
                 return Ok(Answer::Busy);
             };
-            _cutter = cutter;
+            (_cutter, effort) = (cutter, if has_queued_before { Effort::Fast } else { effort_after(queued) });
         }
         let Ok(_turn) = timeout(Awaited::Service.limit(), self.coders.turn(0, || false)).await else {
             return Ok(Answer::Busy);
@@ -85,7 +93,7 @@ impl Host {
         self.work(move |host| {
             let (_cutting, session, mut pins) = (cutting, host.replica.session()?, Batch::default());
             let (mainline, theirs) = (current(&session)?.mainline, theirs.as_ref().map(|it| it.1));
-            let mut answer = host.answer_from(&session, &mut pins, mainline, (&ask, theirs), None)?;
+            let mut answer = host.answer_from(&session, &mut pins, mainline, (&ask, theirs), None, effort)?;
             let pinned = commit_if_any(&session, pins);
             // Trees are served from the pin. A delta needs none, so a full disk does not stop it.
             if matches!(&answer, Answer::Newer { offer, .. } if offer.delta.is_none()) {
@@ -108,7 +116,7 @@ impl Host {
     }
 
     pub(super) fn is_put_off(&self) -> bool {
-        self.outlook().puts_off(*self.state.last_sliced.lock(), Instant::now())
+        self.state.serving.outlook(self).puts_off(*self.state.last_sliced.lock(), Instant::now())
     }
 
     /// Also notes what the device will then hold.
@@ -119,6 +127,7 @@ impl Host {
         mainline: Mainline,
         (ask, theirs): (&Ask, Option<Ledger>),
         changed: Option<&[Bytes]>,
+        effort: Effort,
     ) -> Result<Answer> {
         *self.state.last_sliced.lock() = Some(Instant::now());
         let shortcuts = Shortcuts { recent: Some(&self.state.serving.recent), changed };
@@ -128,7 +137,8 @@ impl Host {
                 if let Some(holds) = holds.filter(|_| !ask.has_seed) {
                     // The base is only compared with, so it stays in memory.
                     let reading = self.replica.store().session_for_reading()?;
-                    offer.delta = self.delta(&reading, offer.base(&reading, holds, ask)?, version)?;
+                    offer.delta =
+                        self.delta(&reading, [offer.base(&reading, holds, ask)?, version], effort)?;
                 }
                 self.state.unmerged.lock().retain(|id| offer.entries.get(id).is_none_or(Bytes::is_empty));
                 let held = offer.held(ask.keys());
@@ -162,7 +172,7 @@ impl Host {
     }
 
     /// `None` if it would take too long, or too much room.
-    fn delta(&self, session: &Session, old: Version, new: Version) -> Result<Option<Load>> {
+    fn delta(&self, session: &Session, [old, new]: [Version; 2], effort: Effort) -> Result<Option<Load>> {
         let (deltas, ends) =
             (&self.state.serving.deltas, [old, new].map(|version| stamp_of(&version.roots())));
         let made = deltas.lock().get(&ends).cloned();
@@ -173,7 +183,7 @@ impl Host {
         if edits.process_results(|mut edits| edits.nth(MOST_EDITS_IN_A_DELTA))?.is_some() {
             return Ok(None);
         }
-        let delta = match Load::pack(self, blocks_between(session, 0, old.trees(), new.trees())) {
+        let delta = match Load::pack(self, slice_blocks(session, [old, new], effort)) {
             Err(error) if error.is_full_disk() => return Ok(None),
             packed => packed?,
         };

@@ -14,6 +14,7 @@ use larch_tree::Hash;
 use tokio::time::{sleep, timeout};
 
 use super::Host;
+use super::inquiries::ASK_AGAIN_AFTER;
 use crate::sync::Node;
 use crate::sync::link::message::{Request, ask};
 use crate::sync::link::peer::Peer;
@@ -25,7 +26,6 @@ const MOST_VANS_ASKED: usize = 12;
 /// A depot that has just started is not linked to the others yet.
 const DEPOTS_LINK_WITHIN: Duration = Duration::from_secs(4);
 const LOOK_AT_A_DEPOT_EVERY: Duration = Duration::from_millis(250);
-const SEEK_EVERY: Duration = Duration::from_secs(5);
 
 impl Host {
     /// Asks the linked depots about a ledger, unless its fate is known. Gives that fate as it then is.
@@ -35,7 +35,18 @@ impl Host {
         {
             let depots = self.linked(Role::Depot);
             let asked = depots.iter().filter(|it| self.shares_searches_with(it));
-            join_all(asked.map(|depot| unless_passed_over(depot, self.ask_for_ledger(depot, root)))).await;
+            let asking = async {
+                let answers = asked.map(|depot| unless_passed_over(depot, self.ask_for_ledger(depot, root)));
+                if join_all(answers).await.contains(&Some(Some(Heard::News))) {
+                    self.place_strays().await;
+                }
+                Ok(())
+            };
+            self.state
+                .serving
+                .ledger_fates
+                .once(root, depots.iter().map(|it| it.since).max(), asking)
+                .await?;
         }
         self.searching(move |search| search.fate(root)).await
     }
@@ -68,6 +79,7 @@ impl Host {
                 fetched => fetched.transpose().map(|it| it.is_some()),
             };
         let (depots, vans) = (self.linked(Role::Depot), self.linked(Role::Van));
+        let newest_link = depots.iter().chain(vans.iter().take(MOST_VANS_ASKED)).map(|it| it.since).max();
         let asking = async {
             let mut all_at_once = FuturesUnordered::from_iter(depots.iter().map(|it| has_given(it)));
             while let Some(given) = all_at_once.next().await {
@@ -82,6 +94,7 @@ impl Host {
             }
             Ok::<_, Error>(())
         };
+        let asking = self.state.serving.ledger_fetches.once(root, newest_link, asking);
         // A peer that is slow may yet have it, so the device must not give it up for lost.
         let is_slow =
             |_| Error::Peer("the peers that may have this device's mainline are slow to answer".into());
@@ -109,42 +122,63 @@ impl Node {
         }
         let (key, has_strays) = (peer.certificate.key(), self.view().strays > 0);
         let questions = self.searching(move |search| search.questions_for(Some(key), has_strays));
+        let mut has_news = false;
         for root in questions.await.unwrap_or_default() {
-            if !Box::pin(self.ask_for_ledger(peer, root)).await {
-                return;
-            }
+            let Some(heard) = Box::pin(self.ask_for_ledger(peer, root)).await else { break };
+            has_news |= heard == Heard::News;
+        }
+        if has_news {
+            self.place_strays().await;
+        }
+    }
+
+    /// This reads every commit that waits. A depot also does it every few seconds, and then meets any error again.
+    async fn place_strays(&self) {
+        if self.view().strays > 0 {
+            let placed = self.work(|node| make_up_for_footings(&node.replica)).await;
+            _ = placed.inspect_err(|error| tracing::debug!(%error, "commits cannot be given their ledgers"));
         }
     }
 
     pub(in crate::sync) async fn keep_seeking_ledgers(&self, peer: &Peer) -> Infallible {
         while self.shares_searches_with(peer) {
             self.until(None, |view| view.may_seek_ledgers.then_some(())).await;
-            sleep(SEEK_EVERY).await;
+            sleep(ASK_AGAIN_AFTER).await;
             self.seek_ledgers(peer).await;
         }
         std::future::pending().await
     }
 
-    /// False if no answer came. The question then stays open.
-    async fn ask_for_ledger(&self, depot: &Peer, root: Hash) -> bool {
+    /// `None` if no answer came. The question then stays open.
+    async fn ask_for_ledger(&self, depot: &Peer, root: Hash) -> Option<Heard> {
         let key = depot.certificate.key();
         let asking = async {
             let finding: Finding = ask(&depot.caller, &Request::Ledger { root }).await?;
-            if finding.is_here && self.searching(move |search| search.here(root)).await?.is_none() {
+            let before = self.searching(move |search| search.fate(root)).await?;
+            if finding.is_here
+                && matches!(before, Fate::Sought { is_here: false } | Fate::Lost { is_here: false })
+            {
                 fetch_ledger(self, depot, root, None).await?;
             }
-            let has_strays = self.view().strays > 0;
             self.searching(move |search| {
                 let mut batch = Batch::default();
                 search.hear(&mut batch, key, root, finding)?;
                 commit_if_any(search.session, batch)?;
-                if has_strays { make_up_for_footings(search.depot) } else { Ok(()) }
+                let after = LedgerSearch { session: &search.depot.session()?, ..search }.fate(root)?;
+                Ok(if after == before { Heard::Nothing } else { Heard::News })
             })
             .await
         };
-        let Ok(heard) = timeout(Awaited::Van.limit(), asking).await else { return false };
-        heard.inspect_err(|error| tracing::debug!(%error, "cannot ask a depot for a device's ledger")).is_ok()
+        let heard = timeout(Awaited::Van.limit(), asking).await.ok()?;
+        heard.inspect_err(|error| tracing::debug!(%error, "cannot ask a depot for a device's ledger")).ok()
     }
+}
+
+/// Whether a depot's answer has changed a ledger's fate.
+#[derive(PartialEq)]
+enum Heard {
+    News,
+    Nothing,
 }
 
 /// `None` as soon as `peer` is a depot that is too slow to wait for.

@@ -3,6 +3,7 @@
 mod cutting;
 mod feeds;
 mod given;
+mod inquiries;
 mod ledgers;
 mod names;
 mod outlook;
@@ -36,6 +37,7 @@ use tokio::time::Instant;
 
 use self::cutting::{Deltas, Place};
 use self::feeds::{FeedId, Feeds};
+use self::inquiries::Inquiries;
 use self::names::SliceNames;
 use self::outlook::Outlook;
 use self::turns::CommitLocks;
@@ -62,6 +64,9 @@ pub struct Serving {
     readied: Notify,
     recent: RecentCommits,
     fetching: CommitLocks,
+    /// For the trees of ledgers, and for their fates.
+    ledger_fetches: Inquiries,
+    ledger_fates: Inquiries,
     outlook: Mutex<Outlook>,
     /// Thousands of devices want slices at once. They queue here, so that commits and vans need not queue behind them.
     cutters: Arc<Semaphore>,
@@ -82,6 +87,8 @@ impl Default for Serving {
             readied,
             recent,
             fetching,
+            ledger_fetches: Inquiries::default(),
+            ledger_fates: Inquiries::default(),
             outlook,
             cutters: cutters.into(),
             pushers,

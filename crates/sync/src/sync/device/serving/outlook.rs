@@ -1,19 +1,25 @@
 //! How a server stands, as all its devices need to know. One of them looks, and the rest share what it saw.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::Host;
-use crate::sync::role::Acting;
+use super::Serving;
+use crate::sync::Node;
 
 const FRESH_FOR: Duration = Duration::from_millis(250);
+/// Smaller commits are somebody's saves, which a colleague may be waiting for. However many come, they make no rush.
+pub const EDITS_IN_A_DAY: u64 = 100;
 /// About two vans' days.
 const EDITS_IN_A_RUSH: u64 = 20_000;
 /// Devices are given what there is this often, however long a rush lasts.
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
 /// Commits that wait for longer with no step are stuck, and not a rush.
 const LONGEST_STEP: Duration = Duration::from_secs(60);
+/// Days that merge as quickly as they come make a rush too: so many edits within this time, besides the largest step's.
+const STREAM: (u64, Duration) = (4_000, Duration::from_secs(2));
+const LONGEST_WAIT_IN_A_STREAM: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Outlook {
@@ -21,40 +27,62 @@ pub struct Outlook {
     rush_began: Option<Instant>,
     /// About how many edits have been waiting, and since when.
     backlog: Option<(u64, Instant)>,
+    /// The edits of the days in the latest steps.
+    merged: VecDeque<(Instant, u64)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Sight {
     /// Many steps are about to follow each other. A slice of each would cost a device more than the edits in it.
     rush_began: Option<Instant>,
+    longest_wait: Duration,
 }
 
 impl Sight {
+    pub fn rush_so_far(self) -> Duration {
+        self.rush_began.map_or(Duration::ZERO, |it| it.elapsed())
+    }
+
     /// Whether a device that was last given a slice at that time should go without for now.
     pub fn puts_off(self, last_sliced: Option<Instant>, now: Instant) -> bool {
-        self.rush_began.max(self.rush_began.and(last_sliced)).is_some_and(|since| now - since < LONGEST_WAIT)
+        self.rush_began
+            .max(self.rush_began.and(last_sliced))
+            .is_some_and(|since| now - since < self.longest_wait)
     }
 }
 
 impl Outlook {
+    pub fn note_merged(&mut self, now: Instant, edits: u64) {
+        self.merged.retain(|&(at, _)| now - at < STREAM.1);
+        self.merged.push_back((now, edits));
+    }
+
+    fn is_streaming(&self, now: Instant) -> bool {
+        let edits = self.merged.iter().filter(|&&(at, _)| now - at < STREAM.1).map(|&(_, edits)| edits);
+        edits.clone().fold(0, u64::saturating_add) - edits.max().unwrap_or(0) >= STREAM.0
+    }
+
     fn note(&mut self, now: Instant, edits_waiting: u64) -> Sight {
         let has_moved = |&(before, _): &(u64, _)| before.abs_diff(edits_waiting) >= EDITS_IN_A_RUSH / 2;
         self.backlog.take_if(|it| edits_waiting < EDITS_IN_A_RUSH || has_moved(it));
         let is_stuck = now - self.backlog.get_or_insert((edits_waiting, now)).1 > LONGEST_STEP;
-        self.rush_began =
-            (edits_waiting >= EDITS_IN_A_RUSH && !is_stuck).then(|| self.rush_began.unwrap_or(now));
-        self.seen.insert((now, Sight { rush_began: self.rush_began })).1
+        let is_backed_up = edits_waiting >= EDITS_IN_A_RUSH && !is_stuck;
+        self.rush_began = (is_backed_up || self.is_streaming(now)).then(|| self.rush_began.unwrap_or(now));
+        let longest_wait = if is_backed_up { LONGEST_WAIT } else { LONGEST_WAIT_IN_A_STREAM };
+        self.seen.insert((now, Sight { rush_began: self.rush_began, longest_wait })).1
     }
 }
 
-impl Host {
-    pub(super) fn outlook(&self) -> Sight {
-        let (mut outlook, now, view) = (self.state.serving.outlook.lock(), Instant::now(), self.view());
-        match (outlook.seen, self.acting()) {
-            (Some((at, sight)), _) if now - at < FRESH_FOR => sight,
-            // A busy day's small commits can pass the limit in two seconds, and the next tick takes them all.
-            (_, Acting::Depot(depot)) if !depot.is_for_a_tick(&view) => outlook.note(now, view.backlog),
-            _ => outlook.note(now, 0),
+impl Serving {
+    pub fn outlook(&self, node: &Node) -> Sight {
+        let (mut outlook, now, view) = (self.outlook.lock(), Instant::now(), node.view());
+        match outlook.seen {
+            Some((at, sight)) if now - at < FRESH_FOR => sight,
+            _ if !node.replica.duties().merges => Sight::default(),
+            _ => {
+                let sizes = view.unheld().map(|id| view.edits_in([id]));
+                outlook.note(now, sizes.filter(|&it| it >= EDITS_IN_A_DAY).fold(0, u64::saturating_add))
+            }
         }
     }
 }
@@ -74,6 +102,23 @@ mod tests {
             is_given
         };
         assert_eq!(Vec::from_iter((0..302).filter(is_given)), [120, 240, 300, 301]);
+    }
+
+    #[test]
+    fn days_that_merge_as_they_come_are_a_rush_and_one_large_step_is_none() {
+        let given = |edits_at: fn(u64) -> u64| {
+            let (mut outlook, start, mut last) = (Outlook::default(), Instant::now(), None);
+            let is_given = |&tick: &u64| {
+                let now = start + Duration::from_millis(250 * tick);
+                outlook.note_merged(now, edits_at(tick));
+                let is_given = !outlook.note(now, 0).puts_off(last, now);
+                last = is_given.then_some(now).or(last);
+                is_given
+            };
+            Vec::from_iter((0..168).filter(is_given))
+        };
+        assert_eq!(given(|tick| if tick < 160 { 5000 } else { 0 }), [0, 61, 121, 166, 167]);
+        assert_eq!(given(|tick| if tick % 20 == 0 { 50_000 } else { 200 }).len(), 168);
     }
 
     #[test]

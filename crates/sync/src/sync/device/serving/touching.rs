@@ -6,6 +6,7 @@ use larch_tree::{Coverage, KeyRange};
 use parking_lot::Mutex;
 
 use super::feeds::Feeds;
+use super::outlook::EDITS_IN_A_DAY;
 use crate::Result;
 use crate::tables::COMMITS;
 
@@ -22,7 +23,8 @@ pub struct Step<'a, L> {
 }
 
 impl<L: Clone> Step<'_, L> {
-    pub fn touch_feeds(&self) -> Result<()> {
+    /// Gives the edits of those of its commits that are crews' days.
+    pub fn touch_feeds(&self) -> Result<u64> {
         let Step { feeds, session, old, new } = *self;
         let through = new.ledger.len();
         let moved = old.ledger.difference(session, new.ledger)?;
@@ -30,13 +32,14 @@ impl<L: Clone> Step<'_, L> {
         // The ledger does not say whose commit it has written off.
         if has_lost || old.ledger.len() + gained.len() as u64 != through {
             feeds.lock().touch_all();
-            return Ok(());
+            return Ok(0);
         }
-        let mut edits = 0u64;
+        let (mut edits, mut in_days) = (0u64, 0u64);
         for &id in &gained {
             let summary = new.ledger.summary(session, id)?.unwrap_or_default();
             feeds.lock().touch_author(through, &summary.author);
             edits = edits.saturating_add(summary.edits);
+            in_days = in_days.saturating_add(if summary.edits < EDITS_IN_A_DAY { 0 } else { summary.edits });
         }
         let worth_reading = SMALL_STEP.max(feeds.lock().len() as u64 * KEYS_FOR_A_FEED);
         if edits <= worth_reading {
@@ -45,14 +48,14 @@ impl<L: Clone> Step<'_, L> {
                 feeds.lock().touch_key(through, &update.key, update.weight().max(1));
             }
         } else if self.touch_each(|keys| old.version.differs_in(session, new.version, keys))? == 0 {
-            return Ok(());
+            return Ok(in_days);
         }
         // A write that leaves a value as it was is still news. The device's next edit would otherwise conflict with it.
         for id in gained {
             // A van knows only of the commits that it holds.
             COMMITS.get(session, &id)?.map_or(Ok(()), |held| self.touch_written(&held, worth_reading))?;
         }
-        Ok(())
+        Ok(in_days)
     }
 
     fn touch_written(&self, held: &HeldCommit, worth_reading: u64) -> Result<()> {

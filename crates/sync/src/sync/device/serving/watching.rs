@@ -10,7 +10,6 @@ use larch_core::replica::LinkSettings;
 use larch_core::replica::coverage::Fate;
 use larch_core::replica::review::{HeardHolds, Hold};
 use larch_history::{CommitId, MainlineId};
-use larch_trust::Roster;
 use tokio::time::{Instant, sleep};
 
 use super::{Host, Server};
@@ -22,10 +21,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Nothing tells a depot that a transaction has ended, so a device that waits for one asks again this often.
 const RETRY_SAVES_AFTER: Duration = Duration::from_secs(3);
 
-/// All that [`Host::keep_watching`] reads of its node, for a device with nothing pending.
+/// All that [`Host::keep_watching`] reads of its node besides the roster, for a device with nothing pending.
 #[derive(PartialEq)]
 struct Circumstances {
-    roster: SameRoster,
     links: LinkSettings,
     holds: Arc<BTreeMap<CommitId, Hold>>,
     heard_holds: HeardHolds,
@@ -35,18 +33,10 @@ struct Circumstances {
     mainline: Option<MainlineId>,
 }
 
-struct SameRoster(Arc<Roster>);
-
-impl PartialEq for SameRoster {
-    fn eq(&self, other: &SameRoster) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-}
-
 impl Server {
     /// Wakes every device's link when its circumstances change.
     pub(super) async fn keep_links_informed(&self) -> Infallible {
-        let mut last = None;
+        let (mut last, mut roster) = (None, self.view().roster.clone());
         loop {
             while self.state.linked.lock().is_empty() {
                 last = None;
@@ -54,7 +44,6 @@ impl Server {
             }
             let (view, sought) = (self.view(), self.search.lock().sought.clone());
             let now = Some(Circumstances {
-                roster: SameRoster(view.roster.clone()),
                 links: view.links.clone(),
                 holds: view.holds.clone(),
                 heard_holds: view.heard_holds.clone(),
@@ -62,7 +51,8 @@ impl Server {
                 mainline: (!sought.is_empty()).then_some(view.mainline),
                 sought,
             });
-            if std::mem::replace(&mut last, now) != last {
+            let earlier = std::mem::replace(&mut roster, view.roster.clone());
+            if std::mem::replace(&mut last, now) != last || !roster.has_only_newcomers_since(&earlier) {
                 self.state.linked.lock().iter().for_each(|device| device.changed.notify_waiters());
             }
             drop(view);

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Two crews each change a few bytes of the same 2,000 records, of 1 KB each. A device and a van then sync.
+"""Two crews each change a few bytes of the same 2,000 records, of 1 KB each. A van then syncs, and a device
+swaps bundles with the depot.
 
 The device's bytes must follow the edits, as the van's do (P25, P559).
 CONTROL=1: the second crew edits 2,000 other records, so nothing conflicts.
@@ -34,5 +35,8 @@ save("van-1", range(2000), "Omar")
 save("van-2", range(2000, 4000) if CONTROL else range(2000), "Ruth")
 received("van-1")
 received("van-2")
-van, device = received("van-3"), received("tablet")
+must("tablet", "bundle", "create", "out.bundle")
+must("depot", "bundle", "apply", "out.bundle")
+must("depot", "bundle", "create", "back.bundle", "--reply-to", "out.bundle")
+van, device = received("van-3"), os.path.getsize("back.bundle")
 end(int(device > 5 * van + 50_000), f"the van took {van:,} bytes, and the device {device:,}")

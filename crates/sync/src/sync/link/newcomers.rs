@@ -1,0 +1,90 @@
+//! Telling the other depots of [newcomers](Roster::is_newcomer), of whom thousands may join in a minute.
+//!
+//! No work depends on such an admission, so it is stored beside the link and holds up nothing that follows it. Only
+//! the depot that signed it sends it at once. The others pass it on if two rosters still differ after the joins.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use itertools::Itertools;
+use larch_trust::{Comparison, Fact, Outline, Roster};
+use tokio::time::sleep;
+
+use crate::Result;
+use crate::sync::Node;
+use crate::sync::link::message::{Notice, Request, ask, tell};
+use crate::sync::link::peer::Peer;
+
+/// Those that come on one link within this time share a commit.
+const STORED_EVERY: Duration = Duration::from_millis(250);
+/// By then every depot that is linked to a newcomer's own has stored it.
+const QUIET_FOR: Duration = Duration::from_secs(2);
+const MOST_IN_A_NOTICE: usize = 512;
+
+pub fn outline_of(roster: &Roster) -> Outline {
+    Comparison::new(roster, true).outline()
+}
+
+pub fn tell_of_newcomers<'a>(depot: &Peer, admissions: impl Iterator<Item = &'a Fact>) {
+    for page in &admissions.cloned().chunks(MOST_IN_A_NOTICE) {
+        tell(&depot.caller, &Notice::Newcomers(page.collect()));
+    }
+}
+
+impl Node {
+    /// A one-off sync must leave nothing for later.
+    pub(super) fn swaps_newcomers_with(&self, peer: &Peer) -> bool {
+        self.replica.is_depot() && peer.is_depot() && !self.is_brief && !peer.is_brief
+    }
+
+    pub(super) async fn hear_newcomers(&self, peer: &Peer, mut admissions: Vec<Fact>) -> Result<()> {
+        let roster = self.view().roster.clone();
+        admissions.retain(|it| !roster.has(it));
+        // One of its own that a depot lacks shows that it was restored.
+        let can_wait = |it: &Fact| roster.is_newcomer(it) && it.signer() != Some(self.replica.key());
+        if !self.swaps_newcomers_with(peer) || !admissions.iter().all(can_wait) {
+            return self.hear_facts(peer, admissions).await;
+        }
+        peer.state().newcomers.append(&mut admissions);
+        peer.changed.notify_waiters();
+        Ok(())
+    }
+
+    /// Any failure ends the link, and the next one finds what is lacking.
+    pub(super) async fn keep_swapping_newcomers(&self, peer: &Peer) -> Result<Infallible> {
+        if !self.swaps_newcomers_with(peer) {
+            return std::future::pending().await;
+        }
+        tokio::select! { biased;
+            ended = self.keep_storing_newcomers(peer) => ended,
+            ended = self.keep_passing_newcomers_on(peer) => ended,
+        }
+    }
+
+    async fn keep_storing_newcomers(&self, peer: &Peer) -> Result<Infallible> {
+        loop {
+            // They stay listed until they are stored, so that no later fact overtakes them.
+            let heard = peer.until(|| Some(peer.state().newcomers.clone()).filter(|it| !it.is_empty())).await;
+            let count = heard.len();
+            self.store_facts(heard).await?;
+            peer.state().newcomers.drain(..count);
+            sleep(STORED_EVERY).await;
+        }
+    }
+
+    async fn keep_passing_newcomers_on(&self, peer: &Peer) -> Result<Infallible> {
+        loop {
+            peer.until(|| peer.told.lock().facts.has_held_back().then_some(())).await;
+            let roster = self.view().roster.clone();
+            let is_quiet = || self.view().roster.fact_count() == roster.fact_count();
+            sleep(QUIET_FOR).await;
+            if is_quiet() {
+                let theirs: Outline = ask(&peer.caller, &Request::Outline).await?;
+                let held_back = peer.told.lock().facts.take_held_back(&roster);
+                if theirs != outline_of(&roster) {
+                    tell_of_newcomers(peer, held_back);
+                }
+            }
+        }
+    }
+}
