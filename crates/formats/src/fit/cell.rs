@@ -72,7 +72,9 @@ impl Cell<'_> {
     /// It fails if the cell could be an edit or a respelling.
     pub fn is_unedited(&self, column: Option<&str>) -> Result<bool, String> {
         let had = self.had.unwrap_or("null");
-        if self.json == had {
+        // To GDAL an id of -1 is none, so it makes up a number, as for a null.
+        let is_made_up = self.overlay.row_numbers.as_deref() == Some(self.name) && had == "-1";
+        if self.json == had || is_made_up {
             return Ok(true);
         }
         let (Ok(cell), Ok(stored)) = (text_of(self.json), text_of(had)) else { return Ok(false) };

@@ -228,7 +228,7 @@ fn a_primary_key_that_may_be_data_is_read_or_named() {
 #[test]
 fn a_record_with_no_id_is_not_given_its_rows_number() {
     let with_id = |key, id| lot(key, "Ines", "wood").replace(r#"{"lot""#, &format!(r#"{{{id}"lot""#));
-    let records = [("a", r#""id":1,"#), ("b", ""), ("c", r#""id":null,"#)];
+    let records = [("a", r#""id":1,"#), ("b", ""), ("c", r#""id":null,"#), ("d", r#""id":-1,"#)];
     let (_dir, depot) = depot_with(records.map(|(key, id)| (key.into(), with_id(key, id))));
     let layer = export_layer(&depot);
     layer.sql("ALTER TABLE features DROP COLUMN id; ALTER TABLE features RENAME COLUMN fid TO id");
