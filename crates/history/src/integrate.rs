@@ -8,8 +8,10 @@ use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
 
+use super::contest::Contest;
+use super::earlier_writers::EarlierWriters;
 use super::forks::Found;
-use super::index::{CommitSet, Run, Writers};
+use super::index::{CommitSet, Run};
 use super::ledger_line::LedgerLine;
 use super::merge_pass::merge_writes;
 use super::replay::Replay;
@@ -68,6 +70,7 @@ impl Inbox {
             if ledger.has_merged(session, id)? {
                 continue;
             }
+            larch_records::work::note_listed();
             let held = held(session, id)?;
             if on_hold.contains(&id) {
                 inbox.held.push(held);
@@ -178,10 +181,9 @@ fn unseen_by(
     let earliest =
         |commits: &[&HeldCommit]| LedgerLine::of(session).earliest(commits.iter().map(|it| it.ledger));
     earliest(&late).into_iter().try_for_each(|ledger| unseen.add_unseen_by(sight, ledger))?;
-    let late_authors = late.into_iter().map(HeldCommit::author).collect();
-    let mut by_them = BTreeSet::from_iter(tiers.made_by(sight, &unseen, &late_authors)?);
+    let mut by_them = tiers.made_by(sight, &unseen, &earliest_by_author(session, late))?;
 
-    let (authors, mut previous) = (BTreeSet::from_iter(commits.iter().map(HeldCommit::author)), mainline);
+    let (authors, mut previous) = (earliest_by_author(session, commits), mainline);
     for ledger in earliest(&recent) {
         for entry in std::mem::replace(&mut previous, ledger).changes(session, ledger) {
             let (id, entry) = entry?;
@@ -190,11 +192,33 @@ fn unseen_by(
                 && let Some(summary) = mainline.summary(session, id)?
             {
                 unseen.listed.insert(id);
-                by_them.extend(authors.contains(summary.author.as_str()).then_some(id));
+                by_them.extend(authors.contains_key(&*summary.author).then_some((summary.author, id)));
             }
         }
     }
-    Ok((unseen, by_them))
+    let mut missed = BTreeSet::new();
+    for (author, id) in by_them {
+        let seen = authors[&*author].iter().map(|ledger| ledger.has_merged(session, id));
+        if seen.process_results(|mut seen| seen.contains(&false))? && mainline.has_merged(session, id)? {
+            missed.insert(id);
+        }
+    }
+    larch_records::work::note(missed.len());
+    Ok((unseen, missed))
+}
+
+/// For each author, ledgers that between them lack whatever those of its `commits` lack. The shortest comes first.
+fn earliest_by_author<'a>(
+    session: &Session,
+    commits: impl IntoIterator<Item = &'a HeldCommit>,
+) -> BTreeMap<&'a str, Vec<Ledger>> {
+    let (line, mut all) = (LedgerLine::of(session), BTreeMap::<_, Vec<_>>::new());
+    commits.into_iter().for_each(|held| all.entry(held.author()).or_default().push(held.ledger));
+    for ledgers in all.values_mut() {
+        *ledgers = line.earliest(ledgers.iter().copied());
+        ledgers.sort_by_key(Ledger::len);
+    }
+    all
 }
 
 /// What a merge adds to the depot's indexes.
@@ -255,27 +279,35 @@ pub fn integrate_with(
     for &old in &unseen.old {
         unheard.extend(&*forks.suspected_since(&sight, old)?);
     }
-    unseen.listed.extend(unheard.difference(&step));
+    let unheard = &unheard - &step;
+    unseen.listed.extend(&unheard);
+    let mut is_usual = revisited.is_empty() && footed_late.is_empty();
     for held in commits {
         if mainline.ledger.has_written_off(session, held.id)? {
             let merged = Ledger::default().difference(session, mainline.ledger)?.gained;
             revisited.extend(relatives(&sight, held, &merged)?);
             unseen.listed.extend(merged);
+            is_usual = false;
         }
     }
     let mut commits = commits.to_vec();
     for &id in revisited.difference(&step) {
         commits.push(HeldCommit::clone(&*sight.commit(id)?));
     }
-    let earlier_writers = Writers::indexed(&sight, unseen.clone())?;
+    let mut earlier = EarlierWriters::among(&sight, unseen.clone())?;
+    if is_usual {
+        earlier = earlier.with_shortcut(&sight, &commits, unheard)?;
+    }
     let replay = Replay::new(&sight, mainline.ledger, &commits, unseen.listed)?;
 
     let mut run = Run::new(commits.iter().map(|held| held.id).collect());
     let is_indexed = !matches!(&commits[..], [only] if only.commit.bulk);
     let (sight, index) = (&sight, is_indexed.then_some(&mut run));
-    let settle = |_: &[Bytes], contests| replay.settle_all(contests);
-    let version =
-        merge_writes(sight, mainline.version, &commits, &earlier_writers, index, settle, write_contents)?;
+    let settle = |keys: &[Bytes], mut contests: Vec<Contest>| {
+        earlier.add_to(sight, (keys, &mut contests), |it| replay.is_uncontested(it))?;
+        replay.settle_all(contests)
+    };
+    let version = merge_writes(sight, mainline.version, &commits, index, settle, write_contents)?;
     Ok((Mainline { version, ledger }, Indexed { run, joins: replay.joins.finish(session)?, forks }))
 }
 

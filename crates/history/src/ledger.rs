@@ -55,7 +55,7 @@ impl Ledger {
     }
 
     pub fn has_merged(&self, nodes: &dyn Nodes, id: CommitId) -> Result<bool> {
-        Ok(self.summary(nodes, id)?.is_some())
+        Ok(self.0.get(nodes, &id.to_bytes())?.is_some_and(|entry| !entry.is_empty()))
     }
 
     pub fn has_written_off(&self, nodes: &dyn Nodes, id: CommitId) -> Result<bool> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 
 use super::{HeldCommit, Ledger};
 use crate::Result;
@@ -19,7 +19,7 @@ use crate::Result;
 const LONGEST: usize = 1 << 16;
 
 #[derive(Default)]
-pub struct LedgerLine(Mutex<Line>);
+pub struct LedgerLine(RwLock<Line>);
 
 #[derive(Default)]
 struct Line {
@@ -38,7 +38,7 @@ impl LedgerLine {
         if self.leads(old, new) {
             return;
         }
-        let Line { in_order, places } = &mut *self.0.lock();
+        let Line { in_order, places } = &mut *self.0.write();
         while let Some(last) = in_order.pop_back_if(|last| *last != old.hash()) {
             places.remove(&last);
         }
@@ -55,14 +55,14 @@ impl LedgerLine {
 
     /// Whether `later` is known to [include](Ledger::includes) `earlier`.
     pub fn leads(&self, earlier: Ledger, later: Ledger) -> bool {
-        let places = &self.0.lock().places;
+        let places = &self.0.read().places;
         let both = places.get(&earlier.hash()).zip(places.get(&later.hash()));
         earlier == later || both.is_some_and(|(earlier, later)| earlier <= later)
     }
 
     /// Some of `ledgers`, in their order, which between them lack whatever any of them lacks.
     pub fn earliest(&self, ledgers: impl Iterator<Item = Ledger>) -> Vec<Ledger> {
-        let (mut ledgers, places) = (ledgers.unique_by(Ledger::hash).collect_vec(), &self.0.lock().places);
+        let (mut ledgers, places) = (ledgers.unique_by(Ledger::hash).collect_vec(), &self.0.read().places);
         let first = ledgers.iter().filter_map(|it| places.get(&it.hash())).min();
         ledgers.retain(|it| places.get(&it.hash()).is_none_or(|place| Some(place) == first));
         ledgers

@@ -14,6 +14,7 @@ mod cuts;
 pub mod deletions;
 mod delivered;
 mod earlier;
+mod earlier_writers;
 pub mod exports;
 mod field_counts;
 mod footing;

@@ -12,7 +12,7 @@ use larch_tree::Edit;
 use super::contest::Contest;
 use super::version::WriteContents;
 use super::writes::{Part, batches_of_writes};
-use super::{HeldCommit, Run, Sight, State, Version, Writers};
+use super::{HeldCommit, Run, Sight, State, Version};
 use crate::Result;
 
 /// A conflict can hold far more than the writes that were read for it. A batch's parts share this weight,
@@ -23,12 +23,11 @@ const WEIGHT_PER_TALLY: usize = 1 << 20;
 const PAGES_PER_WRITE: usize = 4096;
 
 /// `version` with the keys that `commits` wrote as `settle` decides, given their contests in ascending
-/// parts. `earlier` are the other commits that may matter. The writes go into `run`, if there is one.
+/// parts with no earlier writers yet. The writes go into `run`, if there is one.
 pub fn merge_writes<States: Iterator<Item = Result<(Bytes, State)>> + Send>(
     sight: &Sight,
     version: Version,
     commits: &[HeldCommit],
-    earlier: &Writers,
     mut run: Option<&mut Run>,
     settle: impl Fn(&[Bytes], Vec<Contest>) -> Result<States> + Sync,
     write_contents: impl WriteContents,
@@ -36,11 +35,8 @@ pub fn merge_writes<States: Iterator<Item = Result<(Bytes, State)>> + Send>(
     let session = sight.session;
     let settle_part = |part: Part, run: Option<&Run>, batch_weight: &AtomicUsize| -> Result<_> {
         let pages = run.map(|run| run.pages_of(&part)).unwrap_or_default();
-        let mut contests = Contest::among(part);
+        let contests = Contest::among(part);
         let keys = contests.iter().map(|contest| contest.key().clone()).collect_vec();
-        for (contest, writers) in contests.iter_mut().zip(earlier.of(sight, &keys)?) {
-            contest.earlier = writers;
-        }
         let were_open = version.conflicts.get_many_unloaded(session, &keys)?;
         let mut rest = settle(&keys, contests)?
             .zip(were_open)

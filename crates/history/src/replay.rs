@@ -100,7 +100,7 @@ impl<'a> Replay<'a> {
         }))
     }
 
-    fn is_uncontested(&self, contest: &Contest) -> Result<bool> {
+    pub fn is_uncontested(&self, contest: &Contest) -> Result<bool> {
         let Some((writer, Update { key, old, new })) = contest.lone_write() else { return Ok(false) };
         let is_risky = self.risky.contains(&writer)
             && Risk::of(self.sight, &*self.sight.commit(writer)?, key, [old, new])?.is_some();

@@ -15,7 +15,7 @@ use super::sight::Listing;
 use super::version::write_in;
 use super::window::Window;
 use super::writes::Write;
-use super::{CommitId, HeldCommit, Ledger, Mainline, Sight, State, Version, Writers, held};
+use super::{CommitId, HeldCommit, Ledger, Mainline, Sight, State, Version, held};
 use crate::Result;
 
 /// `later` without the commits in `undone`, which ascend and are all that `ledger` lacks of it.
@@ -32,9 +32,8 @@ pub fn rewind(session: &Session, later: Mainline, ledger: Ledger, undone: &[Comm
 fn undo(session: &Session, version: Version, ledger: Ledger, undone: &[HeldCommit]) -> Result<Version> {
     let sight = Sight::new(session, undone).within(ledger);
     let replay = Replay::new(&sight, ledger, &[], Default::default())?;
-    let nobody = Writers::direct(&sight, Default::default())?;
     let settle = |_: &[Bytes], contests| earlier_states(&replay, contests);
-    merge_writes(&sight, version, undone, &nobody, None, settle, write_in(session))
+    merge_writes(&sight, version, undone, None, settle, write_in(session))
 }
 
 /// The first undone write to a key shows its earlier state, unless it missed a write that stays.

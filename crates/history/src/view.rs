@@ -78,7 +78,12 @@ pub fn with_commits(
             Ok((key, reader.restore(by_values)?))
         }))
     };
-    merge_writes(sight, version, new, &Writers::direct(sight, applied)?, None, settle, write_contents)
+    let earlier = Writers::direct(sight, applied)?;
+    let settle = |keys: &[Bytes], mut contests: Vec<Contest>| {
+        contests.iter_mut().zip(earlier.of(sight, keys)?).for_each(|(it, writers)| it.earlier = writers);
+        settle(keys, contests)
+    };
+    merge_writes(sight, version, new, None, settle, write_contents)
 }
 
 /// The commits of a branch's mainline.

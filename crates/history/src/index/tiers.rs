@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::CommitSet;
 use super::lists::{By, Lists, ShortId, WITH_A_PURPOSE, short};
+use crate::ledger_line::LedgerLine;
 use crate::sight::Answers;
 use crate::tables::{Stored, TIERS};
 use crate::{CommitId, Ledger, Purpose, Result, Sight};
@@ -121,22 +122,33 @@ impl Tiers {
         Ok((searches, untiered))
     }
 
-    /// The commits by `authors` that the old ledgers of `set` have missed.
-    pub fn made_by(&self, sight: &Sight, set: &CommitSet, authors: &BTreeSet<&str>) -> Result<Vec<CommitId>> {
+    /// Commits with their authors. They include all by one of the `authors` that one of its ledgers lacks, if `set` has that among its old.
+    pub fn made_by(
+        &self,
+        sight: &Sight,
+        set: &CommitSet,
+        authors: &BTreeMap<&str, Vec<Ledger>>,
+    ) -> Result<Vec<(String, CommitId)>> {
         if set.old.is_empty() {
             return Ok(Vec::new());
         }
+        let (session, line) = (sight.session, LedgerLine::of(sight.session));
         let set = CommitSet { old: set.old.clone(), ..CommitSet::none_of(set.merged) };
-        let recent = set.merged.gained_since(sight.session, self.end());
-        let mut found: BTreeSet<_> =
-            recent.filter_map_ok(|(id, it)| authors.contains(&*it.author).then_some(id)).try_collect()?;
-        let names = authors.iter().map(|it| Bytes::copy_from_slice(it.as_bytes())).collect_vec();
-        for search in self.meeting(sight.session, &set)?.0 {
-            for id in search.short_ids(sight.session, By::Author, &names)?.concat() {
-                found.extend(search.commits_called(sight.session, id)?);
+        let recent = set.merged.gained_since(session, self.end());
+        let mut found: Vec<_> = recent
+            .filter_map_ok(|(id, it)| authors.contains_key(&*it.author).then_some((it.author, id)))
+            .try_collect()?;
+        let mut left = authors.iter().collect_vec();
+        for search in self.meeting(session, &set)?.0 {
+            left.retain(|(_, ledgers)| !ledgers.iter().all(|&it| line.leads(search.tier.end, it)));
+            let names = left.iter().map(|(name, _)| Bytes::copy_from_slice(name.as_bytes())).collect_vec();
+            for (&(&name, _), ids) in left.iter().zip(search.short_ids(session, By::Author, &names)?) {
+                for id in ids {
+                    found.extend(search.commits_called(session, id)?.into_iter().map(|id| (name.into(), id)));
+                }
             }
         }
-        found.into_iter().map(|id| Ok(set.contains(sight, id)?.then_some(id))).flatten_ok().collect()
+        Ok(found)
     }
 }
 

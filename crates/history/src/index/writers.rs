@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use itertools::izip;
+use itertools::{Itertools, izip};
 use larch_records::work;
 use larch_tree::{Nodes, Tree};
 
@@ -11,7 +11,8 @@ use super::lists::By;
 use super::run::Sought;
 use super::tiers::Search;
 use super::{CommitSet, Run};
-use crate::{Change, CommitId, Error, HeldCommit, Result, Sight, tables};
+use crate::ledger_line::LedgerLine;
+use crate::{Change, CommitId, Error, HeldCommit, Ledger, Result, Sight, tables};
 
 /// As much of a commit as tells which keys it writes.
 struct Searchable {
@@ -90,6 +91,44 @@ impl Writers {
     pub fn direct(sight: &Sight, commits: BTreeSet<CommitId>) -> Result<Writers> {
         let unindexed = commits.into_iter().map(|id| Ok(Searchable::of(&*sight.commit(id)?)));
         Ok(Writers { unindexed: unindexed.collect::<Result<_>>()?, ..Writers::default() })
+    }
+
+    /// Whether each of `sorted_keys` may have a writer that the ledger at its place in `seen` has not merged.
+    pub(crate) fn may_be_unseen(
+        &self,
+        sight: &Sight,
+        sorted_keys: &[Bytes],
+        seen: &[Ledger],
+    ) -> Result<Vec<bool>> {
+        let (session, line) = (sight.session, LedgerLine::of(sight.session));
+        let mut unseen = vec![!self.unindexed.is_empty(); sorted_keys.len()];
+        let lacks_any = |at: usize, ids: &[CommitId]| {
+            ids.iter()
+                .map(|&id| seen[at].has_merged(session, id))
+                .process_results(|mut all| all.contains(&false))
+        };
+        if !self.runs.is_empty() {
+            let (sought, mut found) = (Sought::new(sorted_keys), vec![Vec::new(); sorted_keys.len()]);
+            self.runs.iter().try_for_each(|run| run.search(session, &sought, &mut found))?;
+            for (at, ids) in found.iter().enumerate() {
+                unseen[at] |= lacks_any(at, ids)?;
+            }
+        }
+        let mut left = Vec::from_iter(0..sorted_keys.len());
+        for tier in &self.tiers {
+            // The newest comes first, and a ledger that has all of one has all of those before it.
+            left.retain(|&at| !unseen[at] && !line.leads(tier.tier.end, seen[at]));
+            if left.is_empty() {
+                break;
+            }
+            let keys = left.iter().map(|&at| sorted_keys[at].clone()).collect_vec();
+            for (&at, list) in izip!(&left, tier.short_ids(session, By::Key, &keys)?) {
+                for short_id in list.into_iter().rev() {
+                    unseen[at] = unseen[at] || lacks_any(at, &tier.commits_called(session, short_id)?)?;
+                }
+            }
+        }
+        Ok(unseen)
     }
 
     /// The writers of each of `sorted_keys`, ascending.

@@ -71,3 +71,39 @@ fn it_sorts_its_inbox_without_comparing_their_ledgers() {
     assert_eq!(steps_to_sort(with_a_crowd_waiting(&disk, 30, 0)), 0);
     assert!(steps_to_sort(in_memory(&disk)) >= 30);
 }
+
+#[test]
+fn one_step_gives_what_merging_its_commits_one_by_one_does() {
+    for (seed, commits_in_a_tier) in (0..12).zip([4, 32, 1 << 20].into_iter().cycle()) {
+        Limits { commits_in_a_tier, ..Limits::REAL }.simulate();
+        let depot = with_a_crowd_waiting(&MemoryDisk::new(), 30, seed);
+        let at_once = next_mainline(&depot).id();
+        while depot.advance_mainline(|session, old| next_step(session, old, 1)).unwrap() > 0 {}
+        assert_eq!(at_once, current(&depot.session().unwrap()).unwrap().mainline.id(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_commit_from_an_old_mainline_adds_nothing_to_the_cost_of_the_others_in_its_step() {
+    let steps_after = |ticks: u64| {
+        Limits { commits_in_a_tier: 32, ..Limits::REAL }.simulate();
+        let depot = in_memory(&MemoryDisk::new());
+        let (ager, at_first) = (Ager::new(&depot, Shape::new(VANS, 1, 1), 0), depot.session().unwrap());
+        for tick in 0..=ticks {
+            let (session, mut batch) = (depot.session().unwrap(), Batch::default());
+            for van in 0..VANS as usize + usize::from(tick == ticks) {
+                let base = current(if van < VANS as usize { &session } else { &at_first }).unwrap().mainline;
+                let write = (format!("of van {van}").into(), format!("{tick}").into());
+                deliver(&mut batch, &ager.commit((&depot, &session), van, base, [write].into()));
+            }
+            session.commit(batch).unwrap();
+            if tick < ticks {
+                depot.advance_mainline(|session, old| next_step(session, old, u64::MAX)).unwrap();
+                while index_some(&depot).unwrap() {}
+            }
+        }
+        work::of(|| assert!(next_mainline(&depot).version.conflicts.is_empty()))
+    };
+    let [young, old] = [10, 100].map(steps_after);
+    assert!(old <= young + 20, "{old} steps, against {young}");
+}
