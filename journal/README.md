@@ -72,6 +72,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Small commits in runs and batches](runs-and-batches.md)
 - [Pushing slices to devices](pushing-slices.md)
 - [Sharing first copies](sharing-first-copies.md)
+- [Overload costs waiting](overload-costs-waiting.md)
 
 ## Commits and merging
 

@@ -28,7 +28,7 @@ pub struct Limits {
     pub copies_in_a_round: usize,
     /// The most commits of its mainline that a van offers to a depot that lacks some.
     pub offered_again: usize,
-    /// A depot that has more commits to merge leaves further small ones with its vans and devices.
+    /// A depot that has so many small commits to merge leaves further ones with their senders, however quick it is.
     pub commits_to_merge: usize,
     /// The most missing commits that are sought at once.
     pub sought: usize,
@@ -87,7 +87,7 @@ impl Limits {
         unasked_bytes: 32 << 10,
         copies_in_a_round: 1024,
         offered_again: 20_000,
-        commits_to_merge: 200_000,
+        commits_to_merge: 10_000,
         sought: 4096,
         fewest_bulk_edits: 100_000,
         fewest_streamed_edits: 1_000_000,

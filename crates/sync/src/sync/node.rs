@@ -11,12 +11,13 @@ use larch_history::CommitId;
 use larch_store::Session;
 use larch_transfer::{Swarm, TreeServer};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 
 use crate::exchange::Exchange;
 use crate::exchange::loans::{self, LentCommits};
 use crate::sync::branch_turn::BranchTurns;
+use crate::sync::commits::backpressure::Backpressure;
 use crate::sync::commits::claims::Source;
 use crate::sync::commits::coders::Coders;
 use crate::sync::commits::decoded::Packings;
@@ -72,7 +73,9 @@ pub struct Shared {
     /// Commits that are being fetched, and from whom, so that no second one is asked.
     pub(super) claims: Mutex<BTreeMap<CommitId, Source>>,
     pub(super) coders: Coders,
+    lookups: Semaphore,
     pub(super) intake: Intake,
+    pub(super) backpressure: Backpressure,
     pub(super) recipes: Recipes,
     pub(super) branch_turns: BranchTurns,
     /// Counts failures of the node's own tasks, with the last.
@@ -146,7 +149,9 @@ impl Node {
             peers: Mutex::default(),
             claims: Mutex::default(),
             coders: Coders::new(),
+            lookups: Semaphore::new(larch_net::cores() + 1),
             intake: Intake::default(),
+            backpressure: Backpressure::default(),
             recipes: Recipes::default(),
             branch_turns: BranchTurns::default(),
             failure: Mutex::default(),
@@ -290,6 +295,15 @@ impl Node {
             job(&node)
         })
         .await
+    }
+
+    /// Like [`work`](Node::work), for a short job that thousands of links may want at once. They queue for a few threads.
+    pub(super) async fn look_up<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
+        let _place = self.lookups.acquire().await;
+        self.work(job).await
     }
 
     /// Like [`work`](Node::work), for a job that commits.

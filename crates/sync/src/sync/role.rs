@@ -76,6 +76,15 @@ impl<S: Send + Sync + 'static> NodeWith<S> {
         self.node.work(move |node| job(&node.with(state))).await
     }
 
+    /// The same for [`Node::look_up`].
+    pub(super) async fn look_up<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let state = self.state.clone();
+        self.node.look_up(move |node| job(&node.with(state))).await
+    }
+
     /// The same for [`Node::write`].
     pub(super) async fn write<T: Send + 'static>(
         &self,

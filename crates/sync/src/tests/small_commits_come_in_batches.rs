@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
+use larch_core::replica::commits::Commits;
 use larch_history::CommitId;
+use larch_records::work;
+use larch_store::Batch;
 
-use super::no_wait_lasts_for_ever::simulate;
+use super::no_wait_lasts_for_ever::{running, simulate};
 use super::support::*;
 use super::work_finds_its_way_home::{holds_within, stay_linked};
 use crate::sync::Node;
@@ -80,4 +83,31 @@ fn a_full_inbox_takes_no_more_until_it_has_merged_or_is_stuck() {
             Limits::REAL.simulate();
         });
     }
+}
+
+#[test]
+fn a_longer_inbox_is_read_less_often() {
+    let read_in_ten_minutes = |count: usize| {
+        let fleet = Fleet::with_keys(100);
+        let van = fleet.van("van-1");
+        let commits = commit_each(&van, 0..count);
+        drop(fleet.served);
+        simulate(async {
+            stay_linked(&idle(&van), &idle(&fleet.depot));
+            assert!(holds_within(5, || holds_all(&fleet.depot, &commits)).await);
+        });
+        // The others then wait for it.
+        let (session, mut batch) = (fleet.depot.session().unwrap(), Batch::default());
+        Commits::discard(&mut batch, commits[0]);
+        session.commit(batch).unwrap();
+        work::with_commits_listed(|| {
+            Limits { commits_to_merge: 10, ..Limits::REAL }.simulate();
+            simulate(async {
+                running(&fleet.depot);
+                tokio::time::sleep(std::time::Duration::from_secs(600)).await;
+            })
+        })
+    };
+    let [short, long] = [20, 80].map(read_in_ten_minutes);
+    assert!(short > 0 && long < 2 * short, "{long} commits are read, against {short}");
 }

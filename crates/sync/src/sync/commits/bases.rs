@@ -34,7 +34,7 @@ impl Node {
         is_stale: bool,
     ) -> Result<Vec<MainlineId>> {
         let name = peer.name().to_owned();
-        let reading = self.work(move |node| -> Result<_> {
+        let reading = self.look_up(move |node| -> Result<_> {
             let session = node.replica.session()?;
             let Some(held) = tables::COMMITS.if_here(&session, &id)? else { return Ok(None) };
             Ok(Some((

@@ -21,6 +21,8 @@ pub struct Coders {
     /// For what a step is waiting on, which would otherwise queue behind the commits of later steps.
     urgent: Semaphore,
     small: Semaphore,
+    /// For runs to or from members, and depots. A run is brief work, and never waits behind large commits.
+    runs: [Semaphore; 2],
     storing: Semaphore,
     reconsidered: Notify,
 }
@@ -37,6 +39,7 @@ impl Coders {
             steps: AtomicU32::new(0),
             urgent: Semaphore::new(cores),
             small: Semaphore::new(cores.div_ceil(8)),
+            runs: [cores.div_ceil(2); 2].map(Semaphore::new),
             storing: Semaphore::new(STORED_AT_ONCE),
             reconsidered: Notify::new(),
         }
@@ -62,6 +65,10 @@ impl Coders {
             turn = urgently => turn,
             turn = self.small.acquire(), if (1..=SMALL).contains(&edits) => [turn.ok(), None],
         }
+    }
+
+    pub async fn turn_for_a_run(&self, is_with_a_depot: bool) -> Turn<'_> {
+        [self.runs[usize::from(is_with_a_depot)].acquire().await.ok(), None]
     }
 
     /// Runs `job`, which needs its `turn` only until `decoded`. If it kept that while it waited for the disk, a depot

@@ -7,24 +7,18 @@ use larch_core::replica::commits::Gate;
 use larch_core::replica::coverage::SureSight;
 use larch_core::replica::room::Share;
 use larch_history::{CommitId, HeldCommit};
-use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use crate::sync::Node;
-use crate::sync::link::peer::Peer;
-use crate::sync::view::View;
 use crate::{Error, Replica, Result};
 
 /// The least time from one batch to the next. A commit that comes to an idle replica does not wait.
 const BATCH_EVERY: Duration = Duration::from_millis(40);
 /// So many commits are worth a sync of their own.
 const FULL_BATCH: usize = 256;
-
-/// A full inbox that mainline takes nothing from for so long may be waiting for the very commits that are kept out.
-const STUCK_AFTER: Duration = Duration::from_secs(20);
 
 /// Commits that have been admitted and checked, and are stored together or not at all.
 #[derive(Default)]
@@ -47,29 +41,20 @@ pub struct Intake {
     turn: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
-impl Node {
-    /// Storing a commit is cheaper than merging it, so a depot that took all it was offered would fill its memory.
-    /// What other depots send is never kept out, since every depot must merge it.
-    pub(in crate::sync) async fn until_inbox_has_room(&self, sender: &Peer) {
-        let has_room = |view: &View| {
-            let unable = view.holds.len() + view.unmergeable.len() + view.strays;
-            view.inbox.len().saturating_sub(unable) < limits().commits_to_merge
-        };
-        while !sender.is_depot() && self.replica.duties().merges && !has_room(&self.view()) {
-            let mainline = self.view().mainline;
-            let moving = self.until(None, |view| (view.mainline != mainline).then_some(()));
-            if timeout(STUCK_AFTER, moving).await.is_err() {
-                return;
-            }
-        }
+impl Intake {
+    pub fn commits_waiting(&self) -> usize {
+        self.waiting.lock().iter().map(|(it, _)| it.commits.len()).sum()
     }
+}
 
+impl Node {
     /// Returns once the commits are durable, and the view shows them.
     pub(in crate::sync) async fn take_in(&self, arrival: Arrival) -> Result<()> {
         if arrival.commits.is_empty() {
             return Ok(());
         }
         let (tell, mut told) = oneshot::channel();
+        let commits = Vec::from_iter(arrival.commits.iter().map(|held| held.id));
         self.intake.waiting.lock().push((arrival, tell));
         let stored = tokio::select! { biased;
             stored = &mut told => stored,
@@ -80,12 +65,13 @@ impl Node {
         };
         let sequence =
             stored.map_err(|_| Error::Invalid("the job that was storing a commit ended".into()))??;
-        self.until_viewed(sequence).await
+        self.until_viewed(sequence).await?;
+        self.backpressure.note_stored(commits.into_iter(), &self.view());
+        Ok(())
     }
 
     async fn store_batch(&self, mut turn: tokio::sync::OwnedMutexGuard<Option<Instant>>) {
-        let waiting: usize = self.intake.waiting.lock().iter().map(|(it, _)| it.commits.len()).sum();
-        if let Some(last) = turn.filter(|_| waiting < FULL_BATCH && !self.is_brief) {
+        if let Some(last) = turn.filter(|_| self.intake.commits_waiting() < FULL_BATCH && !self.is_brief) {
             sleep_until(last + BATCH_EVERY).await;
         }
         *turn = Some(Instant::now());

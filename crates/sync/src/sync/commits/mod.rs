@@ -1,5 +1,6 @@
 //! Moving commits between replicas.
 
+pub(super) mod backpressure;
 pub(super) mod bases;
 pub(super) mod claims;
 pub(super) mod coders;

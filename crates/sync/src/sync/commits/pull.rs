@@ -66,7 +66,7 @@ impl Node {
                 end(&here, &[]);
                 continue;
             }
-            self.until_inbox_has_room(peer).await;
+            drop(self.until_inbox_has_room(peer).await);
             let claim = self.claim(peer, &mut left).await;
             let fetched = tokio::select! { biased;
                 fetched = self.fetch_run(peer, &claim.commits) => fetched,
@@ -178,7 +178,7 @@ impl Node {
         loop {
             sleep(LOOK_FOR_ARRIVAL_EVERY).await;
             let all = commits.to_vec();
-            let looking = self.work(move |node| {
+            let looking = self.look_up(move |node| {
                 let session = node.replica.session()?;
                 all.iter().try_fold(true, |so_far, id| Ok::<_, Error>(so_far && COMMITS.has(&session, id)?))
             });
@@ -234,7 +234,7 @@ impl Node {
         &self,
         ask: impl FnOnce(Gate) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.work(move |node| ask(Gate::open(&node.replica, &node.replica.session()?)?)).await
+        self.look_up(move |node| ask(Gate::open(&node.replica, &node.replica.session()?)?)).await
     }
 
     /// A peer offers a commit only once, so a barred one that was turned away is asked for again when it has been

@@ -74,7 +74,7 @@ impl Node {
         if is_repeated && peer.state().has_refused_this_sync {
             return std::future::pending().await;
         }
-        let _turn = self.coders.turn(0, || peer.is_depot()).await;
+        let _turn = self.coders.turn_for_a_run(peer.is_depot()).await;
         let (sought, sender) = (peer.state().sought.clone(), peer.told.lock().certificate.clone());
         let (is_between_depots, is_to_a_depot) =
             (matches!(self.tie_to(peer), Tie::DepotToDepot(_)), peer.is_depot());
@@ -170,7 +170,7 @@ impl Node {
         if sent.is_empty() {
             return Ok(Some(sent));
         }
-        let turn = self.coders.turn(0, || peer.is_depot()).await;
+        let turn = self.turn_to_take_a_run(peer).await;
         let (sender, is_counted) = (peer.certificate.clone(), !peer.is_depot());
         let reading = self.work(move |node| -> Result<_> {
             let (session, roster, bytes) = (node.replica.session()?, node.view().roster.clone(), run.bytes());
@@ -191,10 +191,15 @@ impl Node {
         let Some(Read { mut arrival, unplaced, mut failed }) = reading.await? else { return Ok(None) };
         drop(turn);
         if !unplaced.is_empty() {
-            // One run's ledgers are close to each other, and far from those of the other runs under way.
-            let mut last = peer.last_ledger.lock().await;
             let all = arrival.commits.iter().chain(unplaced.iter().map(|(held, _)| held));
             let mut along = BTreeMap::from_iter(all.map(|held| (held.id, held.clone())));
+            // The others may be just what a recipe for those ledgers lacks, and the next tick need not wait with them.
+            if matches!(self.tie_to(peer), Tie::DepotToDepot(_)) {
+                let rest = Arrival { sessions: arrival.sessions.clone(), ..Arrival::default() };
+                self.take_in(std::mem::replace(&mut arrival, rest)).await?;
+            }
+            // One run's ledgers are close to each other, and far from those of the other runs under way.
+            let mut last = peer.last_ledger.lock().await;
             for (held, length) in unplaced {
                 match self.next_ledger(peer, &held.commit, length, &mut last, &mut along).await {
                     Ok((session, ledger)) => {

@@ -212,7 +212,7 @@ impl Depot {
         loop {
             let is_due = |view: &View| !view.inbox.is_empty() && reviewed != Some(view.sequence);
             let mainline = self.until(None, |view| is_due(view).then_some(view.mainline)).await;
-            sleep(REVIEW_AFTER).await;
+            sleep(self.pause_between_readings(REVIEW_AFTER)).await;
             let view = self.view();
             if view.mainline == mainline && (!view.holds.is_empty() || !self.leads(&view)) {
                 self.write(|node| Gate::review(&node.replica).map(drop)).await?;
@@ -326,6 +326,7 @@ impl Depot {
         choose: impl FnMut(&Session, Mainline) -> Result<Vec<HeldCommit>>,
     ) -> Result<usize> {
         let (started, mut edits, _way) = (Instant::now(), 0, self.make_way_for_a_step());
+        let _merging = self.begin_merging();
         let advance = self.replica.advance_or_set_aside(stride, choose, |session, mainline, commits| {
             edits = HeldCommit::edits_in(commits);
             self.declare_intent(session, mainline, commits, (stride, &choice))?;
@@ -349,6 +350,7 @@ impl Depot {
             let commits = ledger.len();
             tracing::debug!(commits, edits, ?stride, took = ?started.elapsed(), "commits are merged");
             self.state.cadence.lock().merged(started, edits);
+            self.backpressure.note_merged(stride, merged, started.elapsed());
             let mut pacing = self.state.pacing.lock();
             pacing.keys = version.contents.len();
             match stride {

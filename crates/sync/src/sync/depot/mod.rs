@@ -8,6 +8,7 @@ mod dates;
 mod directions;
 mod first_copy;
 mod handover;
+mod inbox_reading;
 mod indexing;
 mod laggards;
 mod lead;
@@ -37,6 +38,7 @@ use parking_lot::Mutex;
 use self::cadence::Cadence;
 use self::course::Course;
 use self::directions::Attempts;
+use self::inbox_reading::SharedReading;
 use self::pacing::Pacing;
 use crate::Result;
 use crate::sync::node::{MERGING, PUBLISHING, TAKING_HISTORY};
@@ -53,6 +55,9 @@ pub struct DepotState {
     course: Mutex<Course>,
     /// The commits that could not merge when this depot last led. They may wait for days, which must not stop its ticks.
     stuck: Mutex<BTreeSet<CommitId>>,
+    /// The commits of the inbox that could merge, and those that the rest wait for.
+    ready: SharedReading<BTreeSet<CommitId>>,
+    needed: SharedReading<BTreeSet<CommitId>>,
     attempts: Attempts,
     /// Whether this depot lacks what another had some seconds ago.
     is_behind: AtomicBool,
@@ -67,6 +72,8 @@ impl DepotState {
             cadence: Mutex::new(Cadence::new()),
             course: Mutex::default(),
             stuck: Mutex::default(),
+            ready: SharedReading::default(),
+            needed: SharedReading::default(),
             attempts: Attempts::new(),
             is_behind: AtomicBool::new(false),
             hurry: Arc::default(),

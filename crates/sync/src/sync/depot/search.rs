@@ -1,6 +1,7 @@
 //! A depot's part in [finding lost commits](crate::sync::commits::missing).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -27,7 +28,7 @@ impl Depot {
                 (!before.is_empty() || may_wait || *self.search.lock() != Search::default()).then_some(())
             })
             .await;
-            sleep(LOOK_EVERY).await;
+            sleep(self.pause_between_readings(LOOK_EVERY)).await;
             let missing = self.missing().await?;
             before.extend(&self.search.lock().sought);
             self.seek(&before & &missing);
@@ -39,11 +40,7 @@ impl Depot {
     /// The commits that the inbox waits for and lacks, and those that were accepted and have not come.
     pub(in crate::sync) async fn missing(&self) -> Result<BTreeSet<CommitId>> {
         let (needed, view) = (self.needed().await?, self.view());
-        Ok(needed
-            .into_iter()
-            .chain(view.accepted.clone())
-            .filter(|id| !view.inbox.contains_key(id))
-            .collect())
+        Ok(needed.iter().chain(&view.accepted).copied().filter(|id| !view.inbox.contains_key(id)).collect())
     }
 
     pub(in crate::sync) fn seek(&self, missing: BTreeSet<CommitId>) {
@@ -54,8 +51,8 @@ impl Depot {
     }
 
     /// The commits that others in the inbox wait for. It ends any wait for a footing that is lost.
-    pub(in crate::sync) async fn needed(&self) -> Result<Vec<CommitId>> {
-        self.work(|node| {
+    pub(in crate::sync) async fn needed(&self) -> Result<Arc<BTreeSet<CommitId>>> {
+        let reading = self.work(|node| {
             let session = node.replica.session()?;
             let waiting = inbox(&session)?.waiting;
             for (held, needs) in &waiting {
@@ -65,8 +62,8 @@ impl Depot {
                 }
             }
             Ok(waiting.into_iter().flat_map(|(_, needs)| needs).collect())
-        })
-        .await
+        });
+        self.state.needed.fresh(reading).await
     }
 
     /// Whether any commit has failed to merge, or waits for one that the depots are known to lack.
@@ -110,7 +107,7 @@ impl Depot {
     pub(in crate::sync) async fn underway(&self) -> Underway {
         let (mut heard, peers) = (Underway::default(), self.peers());
         if peers.iter().any(|peer| !peer.state().has_nothing_to_pull()) {
-            for commit in self.needed().await.unwrap_or_default() {
+            for &commit in &*self.needed().await.unwrap_or_default() {
                 let sender = peers.iter().find(|peer| {
                     let state = peer.state();
                     state.wanted.contains(&commit) || state.pulling.contains(&commit)

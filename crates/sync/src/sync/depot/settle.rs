@@ -115,14 +115,14 @@ impl Depot {
     /// A commit may be barred or held meanwhile, and then stays in the inbox of a depot that only follows.
     async fn until_ready_work_has_merged(&self, peer: &Peer) -> Result<()> {
         let ready_now = || {
-            self.work(|node| {
+            self.state.ready.fresh(self.work(|node| {
                 let (session, _) = Gate::review(&node.replica)?;
                 let ready = inbox(&session)?.ready;
                 let ready = Gate::open(&node.replica, &session)?.without_barred(ready)?;
                 Ok::<_, Error>(BTreeSet::from_iter(ready.iter().map(|held| held.id)))
-            })
+            }))
         };
-        let mut ready = ready_now().await?;
+        let mut ready = BTreeSet::clone(&*ready_now().await?);
         self.refresh().await?;
         loop {
             let has_merged = |view: &View| ready.iter().all(|id| !view.inbox.contains_key(id));
@@ -132,7 +132,7 @@ impl Depot {
             if has_merged(&self.view()) {
                 return Ok(());
             }
-            ready = &ready & &ready_now().await?;
+            ready = &ready & &*ready_now().await?;
             self.merge_if_unknown_to_leader(ready.clone()).await?;
         }
     }

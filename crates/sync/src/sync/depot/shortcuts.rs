@@ -55,6 +55,7 @@ impl Depot {
             while let Some(run) = joinable(&chain, self.view().keys) {
                 // Vans that are linked now have the small steps, and need the depot's cores for the next ones.
                 self.until_vans_are_served().await;
+                self.until_merging_keeps_up().await;
                 let steps = chain[run.clone()].iter().map(|(_, step)| *step).collect::<Vec<_>>();
                 match self.write(move |node| node.join_steps(&steps)).await? {
                     Some(joined) => {

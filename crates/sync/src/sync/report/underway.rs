@@ -15,7 +15,7 @@ impl Node {
     pub(in crate::sync) async fn keep_storing_underway(&self) -> Infallible {
         let mut changed = Box::pin(self.next_change());
         loop {
-            sleep(STORE_EVERY).await;
+            sleep(self.pause_between_readings(STORE_EVERY)).await;
             changed.await;
             changed = Box::pin(self.next_change());
             self.store_underway().await;

@@ -54,7 +54,7 @@ impl Host {
     /// The ledger with that `root`, from here or from a peer, and a session that keeps it.
     pub(super) async fn find_ledger(&self, root: Hash) -> Result<Option<(Session, Ledger)>> {
         let here = || {
-            self.work(move |host| -> Result<_> {
+            self.look_up(move |host| -> Result<_> {
                 let session = host.replica.session()?;
                 Ok(host.cutter().ledger_here(&session, root)?.map(|ledger| (session, ledger)))
             })
@@ -108,7 +108,8 @@ impl Node {
         &self,
         job: impl FnOnce(LedgerSearch) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.work(|node| job(LedgerSearch { depot: &node.replica, session: &node.replica.session()? })).await
+        self.look_up(|node| job(LedgerSearch { depot: &node.replica, session: &node.replica.session()? }))
+            .await
     }
 
     pub(super) fn shares_searches_with(&self, peer: &Peer) -> bool {

@@ -279,7 +279,7 @@ impl Host {
         if let Some(known) = self.state.named.find(name) {
             return Ok(Some(known));
         }
-        let held = self.work(move |host| host.cutter().pinned_as(&host.replica.session()?, name)).await?;
+        let held = self.look_up(move |host| host.cutter().pinned_as(&host.replica.session()?, name)).await?;
         held.iter().for_each(|held| self.state.named.note(held.clone()));
         Ok(held)
     }
@@ -309,9 +309,9 @@ impl Host {
                 self.state.named.note(held);
                 sendable(Ok(()))
             }
-            Call::Offer { commits, if_sought, has_more, .. } => {
-                sendable(self.work(move |host| host.lacking_among(held, commits, if_sought, has_more)).await)
-            }
+            Call::Offer { commits, if_sought, has_more, .. } => sendable(
+                self.look_up(move |host| host.lacking_among(held, commits, if_sought, has_more)).await,
+            ),
             Call::Deliver { commits, .. } => sendable(self.take_all(held, commits).await),
             Call::NextPart { .. } | Call::HasLedger { .. } if self.device().is_limited() => {
                 Err(Refusal::OutsideRanges { name: self.device().name().into() }.into())
@@ -324,7 +324,7 @@ impl Host {
                 .await,
             ),
             Call::HasLedger { root } => sendable(self.find_ledger(root).await.map(|found| found.is_some())),
-            Call::Covers { ledger } => sendable(self.work(move |host| host.covers(ledger)).await),
+            Call::Covers { ledger } => sendable(self.look_up(move |host| host.covers(ledger)).await),
             Call::TakeBack { commit, after } => {
                 sendable(self.work(move |host| host.give_back(commit, after)).await)
             }

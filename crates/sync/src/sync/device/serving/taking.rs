@@ -84,9 +84,8 @@ impl Host {
     ) -> Result<Option<BTreeSet<CommitId>>> {
         let (mut placer, mut named) = (Placer::default(), Vec::new());
         let mut base = Base::Named(held);
-        self.until_inbox_has_room(self.device()).await;
         for delivery in deliveries {
-            let turn = self.coders.turn(0, || false).await;
+            let turn = self.turn_to_take_a_run(self.device()).await;
             let Some(opened) = self.work(move |host| host.open(base, delivery)).await? else {
                 return Ok(None);
             };
@@ -164,7 +163,7 @@ impl Host {
         let mut fates = BTreeMap::new();
         for Delivered { held, .. } in commits.iter().filter(|it| !it.has_ledger) {
             let (id, root) = (held.id, held.commit.ledger);
-            if !fates.contains_key(&root) && !self.work(move |host| host.has_taken(id)).await? {
+            if !fates.contains_key(&root) && !self.look_up(move |host| host.has_taken(id)).await? {
                 // The commit can wait here for a peer that is slow to answer.
                 let is_found = match self.find_ledger(root).await {
                     Err(error) if !error.is_own_fault() && self.replica.duties().merges => false,
@@ -173,6 +172,7 @@ impl Host {
                 fates.insert(root, if is_found { None } else { Some(self.inquire(root).await?) });
             }
         }
+        let _turn = self.coders.turn_for_a_run(false).await;
         self.work(move |host| {
             let (session, mut arrival) = (host.replica.session()?, Arrival::default());
             let gate = Gate::open(&host.replica, &session)?;
