@@ -220,12 +220,21 @@ impl Folder {
 
     /// Durably removes all that is here of an attachment.
     pub fn remove(&self, id: Id) -> Result<()> {
-        for (dir, path) in
-            [(self.dir_of(id), self.path(id)), (self.root.join(PARTIAL), self.partial_path(id))]
-        {
-            unless_missing(self.disk.remove(&path))?;
+        self.remove_after(id, || Ok(()))
+    }
+
+    /// The same, from the very folder that was there when `check` passed.
+    pub fn remove_after<E: From<Error>>(
+        &self,
+        id: Id,
+        check: impl Fn() -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
+        for dir in [self.dir_of(id), self.root.join(PARTIAL)] {
+            let Some(held) = unless_missing(self.disk.hold(&dir)).map_err(Error::Io)? else { continue };
+            check()?;
+            unless_missing(held.remove(&id.to_string())).map_err(Error::Io)?;
             // An earlier try may have been killed before this.
-            unless_missing(self.disk.sync_dir(&dir))?;
+            unless_missing(self.disk.sync_dir(&dir)).map_err(Error::Io)?;
         }
         Ok(())
     }

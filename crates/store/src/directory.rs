@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::error::unless_unreadable;
 use crate::log::HEAD;
 use crate::segment::{Group, GroupId, SegmentId};
-use crate::{Access, Disk, DiskFile, Error, FileId, Result};
+use crate::{Access, Disk, DiskFile, Error, FileId, HeldDirectory, Result};
 
 const MAGIC: [u8; 8] = *b"larchdb\n";
 /// That of a new store. An older one gets it from [`Store::raise_format`](crate::Store::raise_format), and has no groups until then.
@@ -100,6 +100,12 @@ impl Directory {
         self.require_writable().and_then(|()| self.check_in_place())
     }
 
+    /// It is taken before the check, so nothing that is done through it can reach a directory that comes after that.
+    fn hold_to_change(&self) -> Result<io::Result<Box<dyn HeldDirectory + '_>>> {
+        let held = self.disk.hold(&self.root);
+        self.check_changeable().map(|()| held)
+    }
+
     pub fn open(&self, name: &str, access: Access) -> Result<Arc<dyn DiskFile>> {
         if access != Access::Read {
             self.check_changeable()?;
@@ -124,13 +130,11 @@ impl Directory {
 
     /// Removes a file, if it is there.
     pub fn remove(&self, name: &str) -> Result<()> {
-        self.check_changeable()?;
-        unless_missing(self.disk.remove(&self.path(name))).map(drop)
+        unless_missing(self.hold_to_change()?.and_then(|it| it.remove(name))).map(drop)
     }
 
     pub fn rename(&self, from: &str, to: &str) -> Result<()> {
-        self.check_changeable()?;
-        Ok(self.disk.put_in_place(&self.path(from), &self.path(to))?)
+        Ok(self.hold_to_change()??.put_in_place(from, to)?)
     }
 
     /// Gives a file a second name in the root, so that replacing it destroys nothing.

@@ -1,15 +1,17 @@
 //! Files are moved, removed or replaced under a process, on the real file system. It must not acknowledge a commit
 //! that the directory does not hold, or harm the store that is there now.
 
-use std::fs;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
+use std::{fs, io};
 
-use larch_store::{Error, OsDisk, Result, Store};
+use larch_store::{Access, ByteLocks, Disk, DiskFile, Error, FileId, HeldDirectory, OsDisk, Result, Store};
 use larch_tree::Tree;
 use tempfile::TempDir;
 
+use crate::hooked_disk::forward;
 use crate::support::*;
 
 fn open_in(dir: &Path) -> Result<Store> {
@@ -168,4 +170,50 @@ fn a_copy_that_takes_the_stores_place_just_before_a_removal_stays_whole() {
     save(&store, "head", &entries(0..3000, 1)).unwrap();
     assert!(store.collect().is_err());
     assert!(files.iter().all(|it| disk.files().contains(it)), "the copy has lost a file");
+}
+
+/// The real disk. Once so many more files have been looked for, a copy of the store takes its place.
+struct Replacing(OsDisk, TempDir, AtomicIsize);
+
+impl Disk for Replacing {
+    fn identity(&self, path: &Path) -> io::Result<FileId> {
+        let found = self.0.identity(path);
+        if self.2.fetch_sub(1, Relaxed) == 0 {
+            shell(&self.1, "mv store aside; cp -a aside store; cp -a aside copy");
+        }
+        found
+    }
+
+    fn hold<'a>(&'a self, dir: &'a Path) -> io::Result<Box<dyn HeldDirectory + 'a>> {
+        self.0.hold(dir)
+    }
+
+    forward! {
+        open(path: &Path, access: Access) -> io::Result<Box<dyn DiskFile>>;
+        create_dir_all(dir: &Path) -> io::Result<()>;
+        locks(path: &Path, access: Access) -> io::Result<Box<dyn ByteLocks>>;
+        list(dir: &Path) -> io::Result<Vec<String>>;
+        file_len(path: &Path) -> io::Result<u64>;
+        rename(from: &Path, to: &Path) -> io::Result<()>;
+        hard_link(from: &Path, to: &Path) -> io::Result<()>;
+        remove(path: &Path) -> io::Result<()>;
+        sync_dir(dir: &Path) -> io::Result<()>;
+        free_bytes(dir: &Path) -> io::Result<u64>;
+    }
+}
+
+#[test]
+fn a_directory_that_comes_just_after_a_check_loses_no_file() {
+    for checks in 0.. {
+        let disk = Arc::new(Replacing(OsDisk, tempfile::tempdir().unwrap(), (-1).into()));
+        let store = Store::create_with(disk.clone(), &disk.1.path().join("store"), TINY).unwrap();
+        (0..2).for_each(|version| _ = save(&store, "head", &entries(0..300, version)).unwrap());
+        disk.2.store(checks, Relaxed);
+        let collected = store.collect();
+        if disk.2.swap(-1, Relaxed) >= 0 {
+            assert!(collected.is_ok() && checks > 0);
+            return;
+        }
+        shell(&disk.1, "cd copy; for file in head segments/*; do cmp $file ../store/$file; done");
+    }
 }

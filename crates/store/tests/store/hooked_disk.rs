@@ -61,6 +61,7 @@ macro_rules! forward {
         $(fn $name(&self, $($argument: $kind),*) -> $output { self.0.$name($($argument),*) })*
     };
 }
+pub(crate) use forward;
 
 impl Disk for HookedDisk {
     fn open(&self, path: &Path, access: Access) -> Result<Box<dyn DiskFile>> {

@@ -276,7 +276,7 @@ impl Register<'_> {
 
     /// Removes an attachment's bytes and its record.
     pub(super) fn remove(&mut self, id: Id) -> Result<()> {
-        self.folder.remove(id)?;
+        self.folder.remove_after(id, || self.replica.store().check_in_place().map_err(crate::Error::from))?;
         self.forget(id)
     }
 
