@@ -151,8 +151,9 @@ pub(crate) fn may_be_made_of(old: &str, new: &str) -> bool {
                 .is_some_and(|(it, own)| it == own || it.min(own) == it.max(own) % 100)
         })
     };
-    // A person may well make `spring 2024` exact, but no program does.
-    let is_rough = old.contains(char::is_alphabetic) && !matches!(stored[..], [day] if day.len() <= 2);
+    // A person may well make `spring 2024` exact. A program gives `März 2024` the first of the month.
+    let is_rough =
+        old.contains(char::is_alphabetic) && matches!(stored[..], [year] if year.len() == 4) && !has(&"1");
     // A date that can be read is judged by its day.
     is_date
         && !is_rough

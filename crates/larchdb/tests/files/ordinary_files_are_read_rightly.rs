@@ -163,6 +163,8 @@ fn what_may_be_a_programs_damage_is_refused() {
         (Format::Csv, "\"Inés\"", "InÃ©s", "another encoding"),
         (Format::Csv, "\"1.5\"", "2027-01-05", "something else"),
         (Format::Csv, "\"Mai 5\"", "01.05.05", "something else"),
+        (Format::Csv, "\"März 2024\"", "01.03.24", "something else"),
+        (Format::Csv, "\"5. Mai 2024\"", "05.05.24", "something else"),
         (Format::Csv, "\"100 kr\"", "\"100,00 kr\"", "something else"),
         (Format::Csv, "\"2007-06-14\"", "14.06.07", "something else"),
         (Format::GeoJson, "617700169958293503", "617700169958293500", "2^53"),
