@@ -20,6 +20,17 @@ An ordinary edit says nothing of lineage. These ways to learn its use were weigh
 A file's late edit is saved by a commit that has seen the change, so history gives the wrong use. The first try took it from the record that the row had shown.
 That failed when the record had been reverted, or the key was in conflict already: 25 of 1,500 stories ended wrong, nearly all of them with files. The check-in now notes the side's use in the lineage.
 
+## What a van is sure of
+
+At first a van gave an unknown record to the only lot that the lineage knew, and a deletion to the change that freed the key. With vans resolving, 5 of 600 stories then lost land or a deletion.
+Each guess was right for ordinary conflicts, and wrong for a lot that had been drawn, or deleted, under a number that a change also used. A van now has three proofs, and otherwise refuses:
+
+- The side has a value or an outline that a change records.
+- The conflict's base has, and every change that ended that lot is still a side. So the other sides had seen none of them.
+- An absent side has no more commits than the changes that freed the key.
+
+The price is that a van leaves more conflicts over lots with no outline to a depot.
+
 ## Taking a change back
 
 | Option | Why |

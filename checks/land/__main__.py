@@ -19,11 +19,12 @@ def main() -> int:
         default="",
         help="verbs, gpkg, geojson, by-field, outlines, bare, all, own or fresh, with commas",
     )
+    parser.add_argument("--vans-resolve", action="store_true", help="and the office only if they refuse")
     args = vars(parser.parse_args())
     if not os.access(os.environ.get("LARCH", ""), os.X_OK):
         parser.error("set LARCH to the program")
     stories = {
-        seed: invent(seed, args["without"].split(","))
+        seed: invent(seed, args["without"].split(","))._replace(vans_resolve=args["vans_resolve"])
         for seed in range(args["from"], args["from"] + args["seeds"])
     }
     total, classes = Counter[str](), defaultdict[str, list[int]](list)

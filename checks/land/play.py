@@ -281,8 +281,20 @@ class Play:
             again.append(replace(act, saw=act.saw | {*acts, takers[act], *again}))
         self.counts[commit] = self.save(who, f"cherry-pick {name}", again, ["cherry-pick", commit])
 
-    def resolve(self, n: int) -> None:
-        who, before = self.office, self.office.view()
+    def resolve(self, n: int, may_wait: bool) -> None:
+        """A van may refuse, and leave the choice to the office."""
+        vans = [it for it in self.members.values() if it is not self.office]
+        if self.story.vans_resolve and vans:
+            self.sync(van := vans[n // 7 % len(vans)])
+            if not van.view().conflicts:
+                return
+            if self.choose(van, n):
+                return self.commit(van, True) if may_wait and n % 5 < 2 else self.sync(van)
+        if not self.choose(self.office, n):
+            raise Breach("0 no side can be chosen", str(list(self.office.view().conflicts)))
+
+    def choose(self, who: Member, n: int) -> bool:
+        before = who.view()
         listed = {it.key.decode(): it.sides for it in who.replica.branch().conflicts()}
         keys = [key for key in listed if key == number(key) or number(key) not in listed]
         for turn, key in enumerate(
@@ -315,9 +327,9 @@ class Play:
                 act.keys |= {
                     key for key in {*before.lots, *after.lots} if before.lots.get(key) != after.lots.get(key)
                 }
-                return
+                return True
             who.knows.discard(act)
-        raise Breach("0 no side can be chosen", str(keys))
+        return False
 
     def take(self, step: Step) -> None:
         who, self.verb, self.looked_at = self.members[step.who], step.verb, self.office
@@ -335,7 +347,7 @@ class Play:
         elif step.verb in ("revert", "pick"):
             self.revert_or_pick(who, step)
         elif step.verb == "resolve" and who.view().conflicts:
-            self.resolve(step.n)
+            self.resolve(step.n, step in self.story.steps)
         elif step.verb == "send":
             self.send(who, step.n % 2 == 0)
         elif step.verb in ("sync", "checkin", "commit"):
@@ -414,6 +426,7 @@ def shrink(story: Story, wanted: str) -> str:
                 story = trial if trial != story and play(trial).breach == wanted else story
         for trial in (
             story._replace(by_field=False),
+            story._replace(vans_resolve=False),
             story._replace(outlines=True),
             story._replace(numbers="fresh"),
         ):

@@ -51,6 +51,7 @@ class Story(NamedTuple):
     outlines: bool
     numbers: str  # The lowest free one of "all", or of the crew's "own" range. Or always a "fresh" one.
     flipped: bool = False  # Whether each "send" takes the other order.
+    vans_resolve: bool = False  # Whether a van syncs and resolves in the office's place.
 
 
 def invent(seed: int, without: list[str]) -> Story:

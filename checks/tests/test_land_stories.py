@@ -1,5 +1,6 @@
 """Crews split, join, renumber and take work back. No land may be lost or doubled, and no value may move."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,22 @@ def test_random_stories_keep_the_land(first: int, program: Path, monkeypatch: py
     assert sum(it.counts["refusals"] for it in outcomes.values()) <= 0.1 * sum(
         it.counts["commands"] for it in outcomes.values()
     )
+
+
+def breaches(seeds: Iterable[int], vans_resolve: bool) -> list[str]:
+    outcomes = {seed: play(invent(seed, [])._replace(vans_resolve=vans_resolve)) for seed in seeds}
+    return [f"Seed {seed}: {it.breach}. {it.text}" for seed, it in outcomes.items() if it.breach]
+
+
+def test_vans_that_resolve_keep_the_land(program: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("LARCH", str(program))
+    assert not breaches([*range(40), 88, 297, 358, 574, 665], vans_resolve=True)
+
+
+def test_stories_that_once_ended_wrong(program: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("LARCH", str(program))
+    seeds = [689, 906, 985, 20479, 100336, 100491, 100685, 101116, 101257, 102039, 102726]
+    assert not breaches(seeds, vans_resolve=False)
 
 
 WEST, EAST = Lot(range(4), "Ana", "meadow"), Lot(range(4, 8), "Ben", "meadow")

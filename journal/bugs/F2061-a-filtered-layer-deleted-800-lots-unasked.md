@@ -10,4 +10,4 @@
 
 **Test.** `a_layer_that_was_read_through_a_filter_deletes_nothing_unasked`, in `crates/larchdb/tests/files/a_working_copy_keeps_the_last_copy_of_work.rs`.
 
-**Cost.** A script that drops several rows must force its check-in. A filter that hides exactly one feature still deletes it.
+**Cost.** A script that drops several rows must force its check-in. A filter that hides exactly one feature still deletes it, since the file is then byte for byte that of the script which drops it. A note names the feature.

@@ -8,4 +8,4 @@
 
 **Fix.** It is, if that made the land which it found.
 
-**Test.** None in the project yet, since it needs a change that Larch 0.4 made. It was checked with that program.
+**Test.** `keeping_the_split_of_a_reverted_child_takes_the_parent_away`, in `crates/larchdb/tests/land/old_splits_lose_no_land.rs`.

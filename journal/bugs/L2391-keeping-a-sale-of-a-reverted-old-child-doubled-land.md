@@ -8,4 +8,4 @@
 
 **Fix.** The parent's lineage offers it.
 
-**Test.** None in the project yet, since it needs a change that Larch 0.4 made. It was checked with that program.
+**Test.** `keeping_the_sale_of_a_reverted_child_offers_its_split_again`, in `crates/larchdb/tests/land/old_splits_lose_no_land.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Its revert is refused unless each of its keys is as it left it.
 
-**Test.** None in the project yet, since it needs a change that Larch 0.4 made. It was checked with that program.
+**Test.** `a_renumbering_is_not_reverted_once_another_lot_has_its_number`, in `crates/larchdb/tests/land/old_splits_lose_no_land.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** `undo` refuses, and names the commit to revert.
 
-**Test.** None in the project yet, since it needs a change that Larch 0.4 made. It was checked with that program.
+**Test.** `a_committed_split_is_reverted_and_not_undone`, in `crates/larchdb/tests/land/old_splits_lose_no_land.rs`.

@@ -19,7 +19,7 @@ pub use error::{Error, Result};
 pub use larch_geometry::Bounds;
 pub use read::{Features, MAGIC};
 pub use working_copy::{
-    Choice, Conflict, Doubt, Edit, Edits, Extent, Intended, Origin, Refreshed, Side, Staleness, Stash,
-    Stashed, Token, WorkingCopy,
+    Choice, Conflict, Doubt, Edit, Edits, Extent, Intended, Origin, Refreshed, ShownAs, Side, Staleness,
+    Stash, Stashed, Token, WorkingCopy,
 };
 pub use write::export;

@@ -180,7 +180,9 @@ pub fn state(
     // A value that an original and its stand-in both wrote is the stand-in's, which then goes on claiming it.
     for rewound in [&(&stand_ins - &merged_targets), &merged_targets] {
         for (position, act) in acts.iter().enumerate().rev() {
-            if rewound.contains(&act.id) {
+            if rewound.contains(&act.id)
+                && !crate::superseded::is_also_freed_by_a_rival(sight, mainline.version, reader.key, act)?
+            {
                 case.rewind(position);
             }
         }

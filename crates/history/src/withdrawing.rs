@@ -1,5 +1,7 @@
 //! The marks of a revert.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_records::encoding::encode;
@@ -27,6 +29,16 @@ pub struct Withdrawal {
     pub standing: Tree,
     /// If other commits have left none standing, the one that took the last.
     pub taken_by: Option<CommitId>,
+}
+
+impl Withdrawal {
+    /// The same, without those commits' writes to the ascending keys.
+    pub fn sparing(&self, nodes: &Session, writes: &BTreeMap<Bytes, Vec<CommitId>>) -> Result<Withdrawal> {
+        let spared = || writes.iter().map(|(key, ids)| Ok((key.clone(), Mark::Withdraw(ids.clone()))));
+        let (marks, standing) =
+            (without(nodes, self.marks, spared())?, without(nodes, self.standing, spared())?);
+        Ok(Withdrawal { marks, standing, taken_by: self.taken_by })
+    }
 }
 
 impl Draft<'_> {

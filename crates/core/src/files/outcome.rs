@@ -151,15 +151,17 @@ impl Judge<'_> {
                     self.restate(key, state, &mut outcome)?;
                 }
                 outcome.write.take_if(|side| outcome.joins && !outcome.restates && state.holds(side));
+                outcome.doubt = outcome.write.as_ref().map(|_| doubt);
                 if doubt == Doubt::UnknownRecord
                     && outcome.write.is_none()
                     && self.may_correct_unseen_work(row, state)?
                 {
-                    let effect = Effect::EditsFields { unedited: None };
+                    // The unseen work may be in a column that the file lacks. Writing just the others is right either way.
+                    let unedited = self.overlay.zip(current).and_then(|(it, stored)| it.unshown_part(stored));
+                    outcome.doubt = unedited.is_none().then_some(doubt);
                     (outcome.write, outcome.effect, outcome.agrees) =
-                        (Some(current.cloned()), Some(effect), true);
+                        (Some(current.cloned()), Some(Effect::EditsFields { unedited }), true);
                 }
-                outcome.doubt = outcome.write.as_ref().map(|_| doubt);
                 outcome.needs_past = doubt == Doubt::UnknownRecord;
                 if self.if_stale == IfStale::Merge && outcome.doubt.is_some() {
                     outcome.write = None;

@@ -72,7 +72,7 @@ impl FileEdit<'_> {
         let (base, edited, current) = (self.base, self.edited, state.value());
         let is_overtaken = edited != base && current != base;
         // Its deletion would pass for the side of the change that freed the key.
-        if is_overtaken
+        if (is_overtaken || base.is_some() && !self.may_be_repeat)
             && edited.is_none()
             && state.is_conflict()
             && state.holds(&None)
@@ -89,7 +89,7 @@ impl FileEdit<'_> {
             // The lot lives on under other keys, so the two deletions only seem to agree.
             return Ok(Meeting { value: base.cloned(), clashes: true, effect: Effect::Replaces });
         }
-        let by_field = !(self.is_whole || is_overtaken && self.is_of_other_land(current, changes)?);
+        let by_field = !(self.is_whole || is_overtaken && self.is_of_other_land(state, changes)?);
         let Merged { value, clashes } = merge(base, edited, current, by_field);
         if !is_overtaken || clashes || state.is_conflict() {
             return Ok(Meeting { value, clashes, effect: Effect::Replaces });
@@ -104,13 +104,9 @@ impl FileEdit<'_> {
         Ok(Meeting { value, clashes, effect })
     }
 
-    /// Whether `current` may stand for other land than the file's row does.
-    fn is_of_other_land(
-        &self,
-        current: Option<&Bytes>,
-        changes: impl Fn() -> Result<Changes>,
-    ) -> Result<bool> {
-        let (Some(base), Some(edited), Some(current)) = (self.base, self.edited, current) else {
+    /// Whether the key's value may stand for other land than the file's row does.
+    fn is_of_other_land(&self, state: &State, changes: impl Fn() -> Result<Changes>) -> Result<bool> {
+        let (Some(base), Some(edited), Some(current)) = (self.base, self.edited, state.value()) else {
             return Ok(false);
         };
         if [base, edited].into_iter().any(|own| is_same_land(&Some(own.clone()), &Some(current.clone()))) {
@@ -119,6 +115,7 @@ impl FileEdit<'_> {
         if Place::differ_in_outline(base, current) {
             return Ok(true);
         }
-        Ok(changes()?.differ())
+        // The sides of a conflict may be of any of the key's lots.
+        changes().map(|it| it.differ() || state.is_conflict() && !it.now.is_empty())
     }
 }

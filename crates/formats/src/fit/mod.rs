@@ -186,6 +186,13 @@ impl Overlay {
         shape.field_names().filter(|name| !self.has_column(name) && mark_named(name).is_none()).collect()
     }
 
+    /// The `stored` record with only the fields that the file has no column for. `None` if there are none.
+    pub fn unshown_part(&self, stored: &[u8]) -> Option<Bytes> {
+        let mut record = Record::parse(stored)?;
+        record.fields.retain(|name, _| !self.has_column(name));
+        (!record.fields.is_empty()).then(|| record.into_json().into())
+    }
+
     fn has_column(&self, name: &str) -> bool {
         mark_named(name).is_none()
             && (self.columns.contains(name)

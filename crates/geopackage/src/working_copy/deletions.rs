@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bytes::Bytes;
-use larch_formats::feature::Record;
+use larch_formats::feature::{Record, excerpt};
 use larch_formats::short_hash;
 
 use super::age::Writing;
@@ -65,22 +65,30 @@ impl WorkingCopy {
     }
 
     /// A feature that was `renamed`, split or joined is not gone.
-    pub(super) fn suspect_deletions(&self, found: &Edits, renamed: &Offspring) -> Result<Option<String>> {
+    pub(super) fn judge_deletions(&self, found: &mut Edits, renamed: &Offspring) -> Result<()> {
         let parents: HashSet<_> = found.edits.iter().flat_map(|edit| &edit.parents).collect();
         let deleted = found.edits.iter().filter(|edit| edit.edited.is_none());
         let deleted = deleted.filter(|edit| !parents.contains(&edit.key) && !renamed.contains_key(&edit.key));
-        let (gone, mut replacing) = (deleted.clone().count(), deleted.filter(|edit| edit.doubt.is_none()));
-        if gone > 1 && !Bases(&self.file).number_at_least(2 * gone)? {
-            return Ok(Some("most of the working copy's features are gone".into()));
-        }
+        let (gone, replacing) = (deleted.clone().count(), deleted.filter(|edit| edit.doubt.is_none()));
         // Nothing tells dropped features from those that a filter hid, or that a stopped program never wrote. But a program
         // that leaves out just one has singled it out.
-        let may_be_unmeant = found.age.writing != Writing::InPlace
-            && replacing.next().is_some()
-            && (replacing.next().is_some() || self.is_unfinished(&found.table.name)?);
-        Ok(may_be_unmeant.then(|| {
-            format!("the layer was written again without {gone} of its features, perhaps by a program that read only some, or was stopped")
-        }))
+        match Vec::from_iter(replacing.take(2))[..] {
+            _ if gone > 1 && !Bases(&self.file).number_at_least(2 * gone)? => {
+                found.suspect_deletions = Some("most of the working copy's features are gone".into());
+            }
+            [] => {}
+            _ if found.age.writing == Writing::InPlace => {}
+            [only] if !self.is_unfinished(&found.table.name)? => found.notes.push(format!(
+                "the layer was written again without {:?}, so that is deleted. If a filter hid it, run `larch undo`",
+                excerpt(only.key.as_bytes())
+            )),
+            _ => {
+                found.suspect_deletions = Some(format!(
+                    "the layer was written again without {gone} of its features, perhaps by a program that read only some, or was stopped"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// GDAL commits a large layer in parts, and records its extent only after the last.

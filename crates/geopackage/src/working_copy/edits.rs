@@ -294,7 +294,7 @@ impl WorkingCopy {
         }));
         found.notes.extend(reader.note());
         found.suspect_cells = reader.doubt();
-        found.suspect_deletions = self.suspect_deletions(&found, &offspring)?;
+        self.judge_deletions(&mut found, &offspring)?;
         Ok(found)
     }
 

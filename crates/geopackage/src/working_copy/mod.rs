@@ -210,6 +210,17 @@ pub struct WorkingCopy {
     first_id: i64,
 }
 
+/// How a working copy shows a value.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ShownAs {
+    /// As a feature's row, or by having none.
+    Row,
+    /// The same, though the last refresh had another value.
+    StaleRow,
+    /// As a side in the layer of conflicts.
+    Side,
+}
+
 impl WorkingCopy {
     /// Fills the empty file at `path` with the features of `source`, which holds the range of `extent`, and counts
     /// them. The layer is named after `file_name`, and its columns come in `order`. With no features, it has
@@ -337,20 +348,20 @@ impl WorkingCopy {
         Ok(keys.iter().map(|key| (&key[..]..=&key[..]).into()).chain([self.range()]).collect())
     }
 
-    /// Visits what the last refresh left for each key that the file has ever shown, unless it left that out of date.
-    /// The sides of conflicts come last.
+    /// Visits what the last refresh left for each key that the file has ever shown. The sides of conflicts come last.
     pub fn each_shown<E: From<crate::Error>>(
         &self,
-        mut visit: impl FnMut(String, Option<Bytes>) -> Result<(), E>,
+        mut visit: impl FnMut(String, Option<Bytes>, ShownAs) -> Result<(), E>,
     ) -> Result<(), E> {
         let bases = Bases(&self.file);
-        let gone = bases.gone()?.into_iter().map(|key| (key, None));
-        let gone = gone.chain(conflicts::sides(&self.file)?);
+        let (gone, sides) = (bases.gone()?.into_iter().map(|key| (key, None)), conflicts::sides(&self.file)?);
         bases.all(|current| {
-            let all = current.map(|base| (base.key, base.value)).chain(gone);
-            all.filter(|(key, _)| !self.about.lingering.contains(key))
-                .try_for_each(|(key, value)| visit(key, value))
-        })?
+            current.map(|base| (base.key, base.value)).chain(gone).try_for_each(|(key, value)| {
+                let how = if self.about.lingering.contains(&key) { ShownAs::StaleRow } else { ShownAs::Row };
+                visit(key, value, how)
+            })
+        })??;
+        sides.into_iter().try_for_each(|(key, value)| visit(key, value, ShownAs::Side))
     }
 
     /// Whether there is anything to [`recover`](WorkingCopy::recover).

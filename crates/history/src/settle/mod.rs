@@ -248,6 +248,15 @@ impl<'a> Case<'a> {
             }
             return;
         }
+        if side.is_none() && whole_lots::is_a_use_taken_back(self, act) {
+            // Later work has replaced it, and is a side against what the key gets back.
+            self.claims.retain(|claim| claim.act != Some(act));
+            for side in self.acts[act].old.sides(None) {
+                let (parts, covers) = (self.fields.split(&side.value), vec![true; self.fields.len()]);
+                self.claims.insert(0, Claim { act: None, side, parts, covers });
+            }
+            return;
+        }
         // A joined record is whole, so if it is not a side it has gone.
         let is_past = side.is_none() && self.acts[act].adds_sides();
         let (mut restored, mut rewound) = (vec![false; self.fields.len()], vec![false; self.fields.len()]);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::replacing::{Judge, targets_of};
-use super::{Case, Claim, Kind, Verdict};
+use super::{Act, Case, Claim, Kind, Verdict};
 use crate::{Result, Side, State};
 
 /// What a write has to do with the lot under its key.
@@ -48,6 +48,13 @@ pub fn strays(case: &Case, judge: &Judge, latest: &BTreeSet<usize>) -> Result<BT
     Ok(if shows { strays } else { BTreeMap::new() })
 }
 
+/// Whether `maker` gave the key another lot, and a revert has withdrawn that.
+pub fn is_a_use_taken_back(case: &Case, maker: usize) -> bool {
+    let Act { id, lot, .. } = &case.acts[maker];
+    let takes_it = |it: &Act| it.kind == Kind::Withdraw && it.lot.takes_a_use_back && it.targets.contains(id);
+    lot.has_lineage && !lot.is_of_lineage && case.acts[maker].is_plain() && case.acts.iter().any(takes_it)
+}
+
 /// Sets the latest of the `strays`, each as its author wrote it, against what the key has `without` them.
 pub fn with_strays(
     case: &Case,
@@ -70,7 +77,8 @@ pub fn with_strays(
         if state == State::Settled(None) && act.is_a_deletion() && !act.lot.has_lineage && !is_rejected {
             sides.push(Side { value: act.old.value().cloned(), authors: Vec::new(), ..side.clone() });
         }
-        sides.push(side.clone());
+        // A file's deletion could only add its lot as a side.
+        sides.push(Side { value: side.value.clone().filter(|_| !act.disputes_a_move()), ..side.clone() });
         writers.insert(act.id);
     }
     for side in &mut sides {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::{Lineage, Succession, Use, is_same_land, lineage_key, name_of_side};
-use crate::{Result, State};
+use super::{Entries, Folded, Lineage, Succession, Use, is_same_land, lineage_key, reaches_further};
+use crate::{Error, Result, State};
 
 #[derive(Clone, Default)]
 pub struct Family {
@@ -17,24 +17,42 @@ pub struct Family {
     steps: BTreeMap<String, BTreeMap<String, Use>>,
     /// The ids of the changes that do not stand.
     pub fallen: BTreeSet<String>,
+    /// The keys whose lineage this replica does not hold, or may not see. No decision here may touch their changes.
+    out_of_reach: BTreeSet<String>,
 }
 
 impl Family {
     /// All that the lineage of `key` leads to, in the version that `state` reads.
     pub fn of(key: &str, state: impl Fn(&[u8]) -> Result<State>) -> Result<Family> {
-        let (mut family, mut waiting) = (Family::default(), vec![key.to_owned()]);
+        Family::with_kin(key, state, |_| Ok(Vec::new()))
+    }
+
+    /// The same, where `kin` gives a key's relatives that its lineage does not name.
+    pub fn with_kin(
+        first: &str,
+        state: impl Fn(&[u8]) -> Result<State>,
+        kin: impl Fn(&str) -> Result<Vec<String>>,
+    ) -> Result<Family> {
+        let (mut family, mut waiting) = (Family::default(), vec![first.to_owned()]);
         while let Some(key) = waiting.pop() {
             if family.lineages.contains_key(&key) {
                 continue;
             }
-            let stored = state(&lineage_key(&key))?;
-            let sides: Vec<_> = stored.values().map(|it| Lineage::read_whole(it.as_ref())).try_collect()?;
-            waiting.extend(sides.iter().flat_map(Lineage::keys).cloned());
+            let read = |stored: State| stored.values().map(|it| Lineage::read_whole(it.as_ref())).collect();
+            let sides: Vec<_> = match state(&lineage_key(&key)).and_then(read) {
+                Err(Error::NotHeld(_)) if key != first => {
+                    family.out_of_reach.insert(key.clone());
+                    Vec::new()
+                }
+                sides => sides?,
+            };
+            waiting.extend(sides.iter().flat_map(Lineage::keys).cloned().chain(kin(&key)?));
             for change in sides.iter().flat_map(|side| side.changes.iter().chain(&side.overruled)) {
                 family.changes.entry(change.id.clone()).or_insert_with(|| change.clone());
             }
             family.lineages.insert(key, sides);
         }
+        family.add_distant_origins()?;
         for change in family.changes.values() {
             for key in change.keys() {
                 family.steps.entry(key.clone()).or_default().insert(change.id.clone(), None);
@@ -46,6 +64,43 @@ impl Family {
             |key: &String| family.at(key).map(|it| (it.id.clone(), family.find_use(it, key))).collect();
         family.steps = family.steps.keys().map(|key| (key.clone(), found(key))).collect();
         Ok(family)
+    }
+
+    /// Adds the changes that only a lineage out of reach has whole, with empty values. One that is in dispute is refused.
+    fn add_distant_origins(&mut self) -> Result<()> {
+        let on_record = BTreeSet::from_iter(self.changes.keys().cloned());
+        for (key, sides) in &self.lineages {
+            let origins = sides.iter().flat_map(|side| side.origins.iter().map(move |it| (side, it)));
+            for (side, origin) in origins.filter(|(_, it)| self.out_of_reach.contains(&it.parent)) {
+                if !sides.iter().all(|side| side.ids().contains(&origin.id)) {
+                    return Err(reaches_further());
+                }
+                if on_record.contains(&origin.id) {
+                    continue;
+                }
+                let change = self.changes.entry(origin.id.clone()).or_insert_with(|| Succession {
+                    id: origin.id.clone(),
+                    into: Entries::default(),
+                    from: Entries([(origin.parent.clone(), Bytes::new())].into()),
+                    follows: BTreeMap::new(),
+                    marks_children: true,
+                    folded: Folded::default(),
+                });
+                change.into.0.insert(key.clone(), Bytes::new());
+                let earlier = side.ids().take_while(|id| **id != origin.id).last();
+                change.follows.extend(earlier.map(|id| (key.clone(), id.clone())));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.out_of_reach.is_empty()
+    }
+
+    /// Refuses a change that has a key out of reach.
+    pub fn require_in_reach(&self, change: &Succession) -> Result<()> {
+        if change.keys().any(|key| self.out_of_reach.contains(key)) { Err(reaches_further()) } else { Ok(()) }
     }
 
     /// A settled lineage counts for more than the sides of a conflict, which may be out of date.
@@ -105,8 +160,7 @@ impl Family {
 
     /// The use for which a file has written that side of the key's record, if one has.
     pub fn late_use(&self, key: &str, side: &Option<Bytes>) -> Option<Use> {
-        let mut noted = self.sides(key).iter().filter(|it| !it.late_sides.is_empty());
-        noted.find_map(|it| it.late_sides.get(&name_of_side(side))).cloned()
+        self.sides(key).iter().find_map(|it| it.late_use(side))
     }
 
     /// The changes that free or fill the key.
@@ -201,7 +255,9 @@ impl Family {
             let carries = |change: &Succession, key: &str| {
                 self.maker(&self.use_before(change, key)).is_some_and(|maker| {
                     !self.stands(maker)
-                        && (maker.after(key) != change.before(key) || carriers.contains(&maker.id))
+                        && (maker.after(key) != change.before(key)
+                            || maker.folded.edited.contains(key)
+                            || carriers.contains(&maker.id))
                 })
             };
             let mut others =

@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::{is_a_feature, lineage_key, parent_of};
+use super::{Lineage, is_a_feature, lineage_key, parent_of};
 use crate::reader::KeyReader;
 use crate::rules::{MovedLand, Successions, WholeLots};
 use crate::saves::CarriesSaves;
 use crate::settle::{Act, Kind, LandMove, LotRole};
-use crate::{CommitId, HeldCommit, Mark, Purpose, Result, Sight, State, Stint};
+use crate::{CommitId, HeldCommit, Mark, Purpose, Result, Sight, State, Stint, Version};
 
 /// A write that may lose or double land, depending on the key's other writes.
 #[derive(Clone, Copy)]
@@ -103,9 +103,8 @@ fn handed_on(reader: &KeyReader, held: &HeldCommit, lineage: &[u8]) -> Result<Op
 /// What `act`, which `held` does to `key`, has to do with the lot there.
 pub fn lot_role(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Result<LotRole> {
     let (rules, is_of_lineage) = (&held.commit.rules, parent_of(key).is_some());
-    // Larch 0.3 wrote lineage with no rule to say so.
-    let may_have_lineage = rules.has::<Successions>() || !rules.has::<CarriesSaves>();
-    let has_lineage = may_have_lineage && (is_of_lineage || changed_lineage(sight, held, key)?.is_some());
+    let has_lineage =
+        may_write_lineage(held) && (is_of_lineage || changed_lineage(sight, held, key)?.is_some());
     let mut role = LotRole { has_lineage, is_of_lineage, ..LotRole::default() };
     if !rules.has::<WholeLots>() {
         return Ok(role);
@@ -121,6 +120,25 @@ pub fn lot_role(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Resu
         role.rejects = role.takes_a_use_back && Purpose::of(&held.commit).rejected().is_some();
     }
     Ok(role)
+}
+
+/// Larch 0.3 wrote lineage with no rule to say so.
+pub(super) fn may_write_lineage(held: &HeldCommit) -> bool {
+    held.commit.rules.has::<Successions>() || !held.commit.rules.has::<CarriesSaves>()
+}
+
+/// Whether `act` freed the key by a change whose rival in `version` has freed it too. The two deletions agree, so only the
+/// lineage shows a van that withdrawing one brings nothing back.
+pub fn is_also_freed_by_a_rival(sight: &Sight, version: Version, key: &[u8], act: &Act) -> Result<bool> {
+    let (Ok(key), true) = (str::from_utf8(key), act.is_a_deletion() && act.lot.has_lineage) else {
+        return Ok(false);
+    };
+    let State::Conflict(sides) = version.state(sight.session, &lineage_key(key))? else { return Ok(false) };
+    let frees_it = |lineage: Lineage| {
+        lineage.changes.last().is_some_and(|it| Some(&it.id) == lineage.last_id() && it.after(key).is_none())
+    };
+    let mut rivals = sides.iter().filter(|side| !side.commits.contains(&act.id.short()));
+    Ok(rivals.any(|side| frees_it(Lineage::read(side.value.as_ref()))))
 }
 
 /// Whether the key was absent before `act` gave it a feature, if only between two saves of the commit.

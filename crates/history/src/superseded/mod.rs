@@ -2,6 +2,7 @@
 //! key conflict by the ordinary rules. The last change in a lineage tells one [`Use`] of the key from another.
 //! Resolving is special: see [`Ruling`].
 
+mod by_values;
 mod family;
 mod merging;
 mod ruling;
@@ -18,14 +19,14 @@ use itertools::Itertools;
 pub use larch_formats::LINEAGE_SUFFIX;
 use larch_formats::feature::{Record, is_same_geometry};
 use larch_records::encoding::digest;
-use larch_tree::Coverage;
-pub use merging::{Risk, land_move, lot_role};
+use larch_tree::{Coverage, Nodes};
+pub use merging::{Risk, is_also_freed_by_a_rival, land_move, lot_role};
 pub use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 pub use survey::Land;
 pub use uses::Uses;
 
-use crate::{Error, Result};
+use crate::{Change, Error, Result};
 
 /// Every parent's record holds the whole change.
 pub const MOST_BYTES: usize = 32 << 20;
@@ -40,11 +41,22 @@ pub fn parent_of(key: &[u8]) -> Option<&str> {
 
 /// Whether two values surely stand for the same land: they are equal, or are features with one geometry.
 pub fn is_same_land(first: &Option<Bytes>, second: &Option<Bytes>) -> bool {
-    let outline = |value: &Option<Bytes>| {
-        let feature = Record::parse(value.as_ref()?)?;
-        feature.member("geometry").filter(|json| *json != "null").map(String::from)
-    };
-    first == second || outline(first).zip(outline(second)).is_some_and(|(a, b)| is_same_geometry(&a, &b))
+    first == second
+        || outline_of(first).zip(outline_of(second)).is_some_and(|(a, b)| is_same_geometry(&a, &b))
+}
+
+fn outline_of(value: &Option<Bytes>) -> Option<String> {
+    Record::parse(value.as_ref()?)?.member("geometry").filter(|json| *json != "null").map(String::from)
+}
+
+/// Whether a change among the uncommitted `saves` has added the key. If its deletion went into the same commit, that would
+/// have no write of it, and would agree with a crew that made the same change and kept the child.
+pub fn is_a_new_child(nodes: &dyn Nodes, saves: Change, key: &[u8]) -> Result<bool> {
+    let Ok(name) = str::from_utf8(key) else { return Ok(false) };
+    Ok(saves.before != saves.after
+        && saves.before.contents.get_unloaded(nodes, key)?.is_none()
+        && saves.after.contents.get_unloaded(nodes, key)?.is_some()
+        && saves.touches(nodes, &[lineage_key(name)])? == [true])
 }
 
 /// Merges depend on this, so it never changes.
@@ -125,6 +137,26 @@ pub struct Succession {
     /// Up to Larch 0.4, only the parents' lineages listed a change.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     marks_children: bool,
+    #[serde(default, skip_serializing_if = "Folded::is_empty")]
+    folded: Folded,
+}
+
+/// A file shows only how its rows ended, so its change may hold edits that were made before or after it. They must not
+/// fall with the change unasked.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Folded {
+    /// The children that differ from a parent in more than their names and outlines.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub edited: BTreeSet<String>,
+    /// The parents that only lost their keys to children, and so may have been deleted first.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub deleted: BTreeSet<String>,
+}
+
+impl Folded {
+    fn is_empty(&self) -> bool {
+        *self == Folded::default()
+    }
 }
 
 impl Succession {
@@ -147,7 +179,15 @@ impl Succession {
             overruled += lineage.overruled.len();
         }
         let id = hex::encode(&digest("larch succession", &(&from.0, &into.0, &follows, overruled)).0[..8]);
-        Ok(Succession { id, into, from, follows, marks_children: true })
+        Ok(Succession { id, into, from, follows, marks_children: true, folded: Folded::default() })
+    }
+
+    /// The same change, as a file made it.
+    pub fn with_folded(self, folded: Folded) -> Succession {
+        let id = hex::encode(
+            &digest("larch folded succession", &(&self.id, &folded.edited, &folded.deleted)).0[..8],
+        );
+        if folded.is_empty() { self } else { Succession { id, folded, ..self } }
     }
 
     pub fn parents(&self) -> impl Iterator<Item = &String> + Clone {
@@ -281,6 +321,10 @@ impl Lineage {
     pub fn with_late_side(mut self, side: &Option<Bytes>, used: Use) -> Lineage {
         self.late_sides.insert(name_of_side(side), used);
         self
+    }
+
+    fn late_use(&self, side: &Option<Bytes>) -> Option<Use> {
+        (!self.late_sides.is_empty()).then(|| self.late_sides.get(&name_of_side(side)).cloned())?
     }
 
     /// The lineage of `key`, once `change` has been made.

@@ -43,7 +43,7 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
     /// Resolves the lineage of `key` for `chosen`. Its changes stand, with all that they rest on. The key's other changes
     /// are taken back, with all that rests on them.
     pub fn resolve(&mut self, key: &str, chosen: &Lineage) -> Result<()> {
-        let before = Family::of(key, |key| self.state(key))?;
+        let before = self.uses.family(key, |key| self.state(key))?;
         let (sides, winners) = (before.sides(key), chosen.ids().cloned().collect_vec());
         if !winners.is_empty() && !sides.iter().any(|side| side.ids().take(winners.len()).eq(&winners)) {
             return Err(Error::Invalid(format!(
@@ -62,6 +62,7 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         for change in before.changes.values() {
             let (stood, stands) = (before.stands(change), after.stands(change));
             if stood != stands || is_shown(change) && !is_shared(&change.id) {
+                before.require_in_reach(change)?;
                 keys.extend(change.keys().map(String::as_str));
             }
             let is_told_whole = sides.iter().any(|side| side.changes.iter().any(|it| it.id == change.id));
@@ -87,15 +88,16 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
     /// Follows up the choice of a value for a record that was in conflict. If that is of another use than the key's
     /// lineage says, then which changes stand is a conflict too.
     pub fn keep_side(&mut self, key: &str, chosen: &Option<Bytes>) -> Result<()> {
-        let family = match Family::of(key, |key| self.state(key)) {
+        let is_one_outline = self.state(key.as_bytes())?.values().all(|it| is_same_land(it, chosen));
+        let family = match self.uses.family(key, |key| self.state(key)) {
             // A device needs no relatives of a lot to choose between edits that leave its outline alone.
-            Err(Error::NotHeld(_))
-                if self.state(key.as_bytes())?.values().all(|it| is_same_land(it, chosen)) =>
-            {
-                return Ok(());
-            }
+            Err(Error::NotHeld(_)) if is_one_outline => return Ok(()),
+            Ok(family) if is_one_outline && !family.is_whole() => return Ok(()),
             family => family?,
         };
+        if self.overrule_old_rivals(&family, key, chosen)? {
+            return Ok(());
+        }
         let (uses, now) = (self.uses_of(&family, key, chosen)?, family.use_now(key));
         // Where an edit agrees with what a change left, the edit is what was chosen.
         let is_an_edit = |it: &&Use| family.maker(it).is_none_or(|change| change.after(key) != *chosen);
@@ -140,6 +142,33 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             self.writes.insert(lineage_key(key), State::Settled(cleared.value()));
         }
         Ok(())
+    }
+
+    /// Changes of Larch 0.4 that gave a child the same key conflict only in that record. So choosing its side takes the
+    /// others back. False if the key has no such rivals.
+    fn overrule_old_rivals(&mut self, family: &Family, key: &str, chosen: &Option<Bytes>) -> Result<bool> {
+        let found = family.undisputed(key).0;
+        let rivals = family.enders(key, &found).filter(|it| family.stands(it)).collect_vec();
+        let is_in_a_lineage = |it: &&Succession| it.parents().any(|key| family.sides(key).len() > 1);
+        if rivals.len() < 2
+            || rivals.iter().any(|it| it.is_listed_at(key))
+            || rivals.iter().all(is_in_a_lineage)
+        {
+            return Ok(false);
+        }
+        let Ok(winner) = rivals.iter().filter(|it| is_same_land(&it.after(key), chosen)).exactly_one() else {
+            return Err(Error::Invalid(format!(
+                "several splits or joins gave a child the key {key:?}, and nothing tells which of them that side is of; \
+                 revert all but one"
+            )));
+        };
+        for loser in rivals.iter().filter(|it| it.id != winner.id) {
+            let Some(parent) = loser.parents().next() else { continue };
+            self.resolve(parent, &family.lineage_to(parent, &family.use_before(loser, parent)))?;
+            self.dropped.insert(format!("the change by which {}", loser.in_words()));
+        }
+        self.writes.remove(key.as_bytes());
+        Ok(true)
     }
 
     /// Whether a change that is to stand again would bring back no edit that was reverted with it, and hide no later one.
@@ -204,10 +233,14 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             true => self.uses.before_the_last_revert(key)?,
             false => None,
         };
+        if own.is_empty() && decision.found_by_losers(key, now).is_empty() {
+            decision.after.maker(now).map_or(Ok(()), |maker| decision.after.require_in_reach(maker))?;
+        }
         own.extend(if own.is_empty() { uncovered.map_or(due, |value| vec![value]) } else { restored });
         if state == State::Settled(None) && !own.contains(&None) && self.uses.was_also_deleted(key)? {
             own.push(None);
         }
+        self.dropped.extend(decision.drops_a_deletion_of(key).then(|| format!("the deletion of {key}")));
         if key != decision.asked {
             if loses_a_deletion && state.is_conflict() {
                 return Ok(());
@@ -272,7 +305,9 @@ impl Decision<'_> {
     /// What the changes that fall now had found under the key, in that use.
     fn found_by_losers(&self, key: &str, found: &Use) -> Vec<Option<Bytes>> {
         let losers = self.after.enders(key, found).filter(|it| self.has_just_fallen(it));
-        losers.map(|it| it.before(key)).unique().collect()
+        let values =
+            |it: &Succession| [Some(it.before(key)), it.folded.deleted.contains(key).then_some(None)];
+        losers.flat_map(values).flatten().unique().collect()
     }
 
     /// Whether that use has stood all along, and the one change that ended it is the key's only reverted one.
@@ -306,8 +341,20 @@ impl Decision<'_> {
             Some(next) => {
                 next.before(key) == *value || is_as_made && (value.is_none() || next.before(key).is_some())
             }
-            None => is_as_made && (value.is_none() || !found.iter().any(|id| self.carriers.contains(id))),
+            None => {
+                let holds_an_edit =
+                    |it: &Succession| it.folded.edited.contains(key) || self.carriers.contains(&it.id);
+                is_as_made && (value.is_none() || !maker.is_some_and(holds_an_edit))
+            }
         }
+    }
+
+    /// Whether a change that falls now may have deleted a lot that its rival has moved.
+    fn drops_a_deletion_of(&self, key: &str) -> bool {
+        let family = &self.after;
+        let mut losers =
+            family.at(key).filter(|it| self.has_just_fallen(it) && it.folded.deleted.contains(key));
+        losers.any(|loser| family.enders(key, &family.use_before(loser, key)).any(|it| family.stands(it)))
     }
 
     /// Whether a change that falls now had found the key otherwise than the rival that stands, or than it was made.

@@ -15,12 +15,11 @@ impl Lineage {
             || Family::of(key, state)?.changes.contains_key(id))
     }
 
-    /// The lineage of `key`, up to the last change that freed it.
-    pub fn when_last_free(key: &str, state: impl Fn(&[u8]) -> Result<State>) -> Result<Lineage> {
-        let lineage = Lineage::read_whole(state(&lineage_key(key))?.value())?;
-        let last = lineage.changes.iter().rfind(|it| it.after(key).is_none());
-        let count = lineage.ids().position(|id| last.is_some_and(|it| it.id == *id)).map_or(0, |at| at + 1);
-        Ok(lineage.cut_to(count))
+    /// This lineage of `key`, up to the last change that freed it.
+    pub fn when_last_free(self, key: &str) -> Lineage {
+        let last = self.changes.iter().rfind(|it| it.after(key).is_none());
+        let count = self.ids().position(|id| last.is_some_and(|it| it.id == *id)).map_or(0, |at| at + 1);
+        self.cut_to(count)
     }
 
     /// The lineage of `key` as it was when a crew read the record `base`, with those [ids](Lineage::ids). Where the file has

@@ -31,6 +31,10 @@ impl Land {
             }
             let family = match Family::of(&key, &state) {
                 Err(Error::NotHeld(_)) => continue,
+                Ok(family) if !family.is_whole() => {
+                    met.extend(family.lineages.into_keys());
+                    continue;
+                }
                 family => family?,
             };
             for key in family.lineages.keys().filter(|key| met.insert((*key).clone())) {

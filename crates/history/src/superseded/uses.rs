@@ -3,18 +3,21 @@
 //! A depot has every commit, so it looks up the lineage that the value's writer had seen. A van has only the values that
 //! the changes record, and may be unable to tell.
 
-use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::cell::{OnceCell, RefCell};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
 
+use super::by_values::ByValues;
 use super::family::Family;
-use super::merging::{creates_a_feature, was_also_deleted};
-use super::{Lineage, Succession, Use, is_a_feature, is_same_land, lineage_key};
+use super::merging::{creates_a_feature, may_write_lineage, was_also_deleted};
+use super::{Lineage, Succession, Use, is_a_feature, is_same_land, lineage_key, parent_of};
 use crate::past::{self, Past};
 use crate::reader::KeyReader;
-use crate::settle::{Act, Kind, is_a_disputed_deletion};
+use crate::rules::WholeLots;
+use crate::settle::{Act, Kind};
 use crate::{BranchHead, CommitId, HeldCommit, Result, Sight, State, Update, Writers, is_on_a_depot};
 
 /// Answers for one branch.
@@ -24,6 +27,8 @@ pub struct Uses<'a> {
     is_on_a_depot: bool,
     /// The pending commits, and on a depot the merged ones. Few saves need them.
     commits: OnceCell<(Writers, Option<Past>)>,
+    /// For commits of Larch 0.4 or before, a parent of each child.
+    old_parents: RefCell<BTreeMap<CommitId, BTreeMap<String, String>>>,
 }
 
 /// One key's history.
@@ -44,7 +49,44 @@ impl<'a> Uses<'a> {
         head: &'a BranchHead,
     ) -> Result<Self> {
         let sight = Sight::new(session, fresh).within(head.mainline.ledger);
-        Ok(Uses { sight, head, is_on_a_depot: is_on_a_depot(session)?, commits: OnceCell::new() })
+        let (commits, old_parents) = Default::default();
+        Ok(Uses { sight, head, is_on_a_depot: is_on_a_depot(session)?, commits, old_parents })
+    }
+
+    /// That of `key`, in the version that `state` reads.
+    pub(super) fn family(&self, key: &str, state: impl Fn(&[u8]) -> Result<State>) -> Result<Family> {
+        Family::with_kin(key, state, |key| self.unlisted_parents(key))
+    }
+
+    /// Larch 0.4 gave a child no lineage. If rival creations dispute the key, a depot looks for their parents in history.
+    fn unlisted_parents(&self, key: &str) -> Result<Vec<String>> {
+        let mut found = Vec::new();
+        if !self.is_on_a_depot
+            || !self.state(key.as_bytes()).map(|it| it.is_conflict() && it.base() == Some(None))?
+        {
+            return Ok(found);
+        }
+        for id in self.writers(&[key.to_owned().into()])?.into_iter().flatten() {
+            let mut known = self.old_parents.borrow_mut();
+            let parents = match known.entry(id) {
+                Entry::Occupied(parents) => parents.into_mut(),
+                Entry::Vacant(place) => place.insert(self.old_parents_in(&*self.sight.commit(id)?)?),
+            };
+            found.extend(parents.get(key).cloned());
+        }
+        Ok(found)
+    }
+
+    fn old_parents_in(&self, held: &HeldCommit) -> Result<BTreeMap<String, String>> {
+        let (rules, mut parents) = (&held.commit.rules, BTreeMap::new());
+        let is_old = may_write_lineage(held) && !rules.has::<WholeLots>();
+        for update in held.change.updates(self.sight.session).take_while(|_| is_old) {
+            let Update { key, new, .. } = update?;
+            let Some(parent) = parent_of(&key) else { continue };
+            let changes = new.values().flat_map(|side| Lineage::read(side.as_ref()).changes);
+            parents.extend(changes.flat_map(|it| it.into.0.into_keys()).map(|child| (child, parent.into())));
+        }
+        Ok(parents)
     }
 
     fn writers(&self, sorted_keys: &[Bytes]) -> Result<Vec<BTreeSet<CommitId>>> {
@@ -99,13 +141,11 @@ impl<'a> Uses<'a> {
         let stored = self.head.working.contents.get_many_unloaded(self.sight.session, &lineages)?;
         let writers = if self.is_on_a_depot { self.writers(&lineages)? } else { Vec::new() };
         let mut are_hidden = Vec::new();
-        for key in keys.iter().filter(|_| !self.is_on_a_depot) {
-            are_hidden.push(self.needs_a_depot(key)?);
+        for key in &keys {
+            are_hidden.push(self.needs_a_depot(key)? || !self.unlisted_parents(key)?.is_empty());
         }
         let had_one = |at: usize| {
-            stored[at].is_some()
-                || are_hidden.get(at) == Some(&true)
-                || writers.get(at).is_some_and(|it| !it.is_empty())
+            stored[at].is_some() || are_hidden[at] || writers.get(at).is_some_and(|it| !it.is_empty())
         };
         Ok(keys.into_iter().enumerate().filter_map(|(at, key)| had_one(at).then_some(key)).collect())
     }
@@ -122,7 +162,9 @@ impl<'a> Uses<'a> {
                 self.trail(family, key)?.in_saves(state, &lineage, value)?
             }
             _ if self.needs_a_depot(key)? => return Ok(BTreeSet::new()),
-            _ => return Ok(by_values(family, key, &state, value)),
+            (_, lineage) => {
+                return Ok(ByValues { family, key, state: &state, lineage: &lineage }.uses_of(value));
+            }
         };
         Ok(found.into_iter().map(|it| with_unlisted_maker(family, key, it, value)).collect())
     }
@@ -144,7 +186,7 @@ impl<'a> Uses<'a> {
         if !may_be_land && self.state(&lineage_key(key))? == State::Settled(None) {
             return Ok(true);
         }
-        let family = match Family::of(key, |key| self.state(key)) {
+        let family = match self.family(key, |key| self.state(key)) {
             Err(crate::Error::NotHeld(_)) => return Ok(false),
             family => family?,
         };
@@ -181,7 +223,21 @@ impl<'a> Uses<'a> {
         let first = acts.iter().find(|act| revert.is_some_and(|it| it.targets.contains(&act.id)));
         // What follows a revert may be its cancelling.
         let first = first.filter(|act| act.targets.is_empty());
-        Ok(first.filter(|act| !act.old.is_conflict()).map(|act| act.old.value().cloned()))
+        let Some(first) = first.filter(|act| !act.old.is_conflict()) else { return Ok(None) };
+        let mut writers = BTreeSet::new();
+        for act in &acts {
+            writers.extend((act.id != first.id && self.sight.saw(first.id, act.id)?).then_some(act.id));
+        }
+        // An edit that it had found may have been reverted since.
+        let is_of_those =
+            |act: &&Act| !writers.contains(&act.id) && act.targets.iter().any(|it| writers.contains(it));
+        let withdrawals = acts.iter().filter(is_of_those).map(|act| act.id).collect_vec();
+        if withdrawals.is_empty() {
+            return Ok(Some(first.old.value().cloned()));
+        }
+        writers.extend(withdrawals);
+        let state = past::settled(&self.sight, &key.to_owned().into(), &writers)?;
+        Ok((!state.is_conflict()).then(|| state.value().cloned()))
     }
 
     /// The changes that were sides of the key's lineage when somebody resolved that.
@@ -238,7 +294,8 @@ impl Trail<'_> {
             // By field, a side also names the writes that gave it only fields on which all sides agree.
             let latest = self.uses.sight.latest(writers.iter().map(|act| act.id))?;
             writers.retain(|act| latest.contains(&act.id) && !(late.is_some() && act.adds_sides()));
-            found.extend((writers.is_empty() && late.is_none()).then(|| self.family.undisputed(self.key).0));
+            // With no write that stands, the key is as it was before any change.
+            found.extend((writers.is_empty() && late.is_none()).then_some(None));
             for act in writers {
                 let rules = self.lineage_writers.contains(&act.id);
                 found.extend(self.in_write(act, (&self.lineage_after(act.id)?, rules), value)?);
@@ -258,6 +315,11 @@ impl Trail<'_> {
         // A disputed deletion has the record that it found as a side.
         if act.is_a_deletion() && value.is_some() {
             return self.in_state(&act.old, value, act.id);
+        }
+        // A ruling may since have cleared what a file noted there.
+        let late = lineage.values().find_map(|side| Lineage::read(side.as_ref()).late_use(value));
+        if let Some(late) = late.filter(|_| wrote && act.adds_sides()) {
+            return Ok([late].into());
         }
         let uses = lineage.values().map(|side| Lineage::read(side.as_ref()).last_id().cloned());
         let uses = BTreeSet::from_iter(uses);
@@ -299,7 +361,7 @@ fn may_have_written<'a>(acts: &[&'a Act], value: &Option<Bytes>) -> Vec<&'a Act>
 }
 
 /// The sides of `state` that `value` may have been made from.
-fn sides_like<'a>(state: &'a State, value: &Option<Bytes>) -> Vec<&'a Option<Bytes>> {
+pub(super) fn sides_like<'a>(state: &'a State, value: &Option<Bytes>) -> Vec<&'a Option<Bytes>> {
     state
         .values()
         .max_set_by_key(|side| (*side == value, is_same_land(side, value), side.is_some() == value.is_some()))
@@ -311,82 +373,4 @@ fn with_unlisted_maker(family: &Family, key: &str, found: Use, value: &Option<By
     let makers = makers.filter(|it| value.is_some() || family.stands(it));
     let likeliest = makers.max_by_key(|it| (is_same_land(&it.after(key), value), family.stands(it)));
     likeliest.map(|it| it.id.clone()).or_else(|| found.clone())
-}
-
-/// The uses in which the key is known to have had that value, or else that outline.
-fn matching(family: &Family, key: &str, value: &Option<Bytes>) -> BTreeSet<Use> {
-    let known = family.known_values(key).into_iter().filter(|(_, known)| is_same_land(known, value));
-    let now = family.use_now(key);
-    let likeliest = known.max_set_by_key(|(found, known)| (now.as_ref() == Some(found), known == value));
-    likeliest.into_iter().map(|(found, _)| found).collect()
-}
-
-/// What a van can tell.
-fn by_values(family: &Family, key: &str, state: &State, value: &Option<Bytes>) -> BTreeSet<Use> {
-    let (known, now) = (family.known_values(key), family.undisputed(key).0);
-    let before_now = family.maker(&now).map(|last| family.use_before(last, key));
-    let mut found = BTreeSet::new();
-    // A deletion looks just like a change that frees the key, so only the record that it found can tell them apart.
-    if state.is_conflict()
-        && state.holds(&None)
-        && state.values().all(|side| family.late_use(key, side).is_none())
-        && let Some(base @ Some(_)) = state.base()
-    {
-        let of_base = Some(matching(family, key, &base)).filter(|it| !it.is_empty());
-        let only_with_land = by_values_of_record(family, key, state, &base);
-        let is_present =
-            |uses: &BTreeSet<Use>| uses.iter().eq([&now]) && family.enders(key, &now).next().is_none();
-        let was_freed = family.maker(&now).is_some_and(|last| last.after(key).is_none());
-        if is_present(of_base.as_ref().unwrap_or(&only_with_land)) {
-            return [now].into();
-        } else if of_base.is_none() && was_freed {
-            return found;
-        }
-    }
-    for side in sides_like(state, value) {
-        let late = family.late_use(key, side);
-        let mut uses = late.clone().map_or_else(|| matching(family, key, side), |late| [late].into());
-        if late.is_some() {
-            found.append(&mut uses);
-            continue;
-        } else if is_a_disputed_deletion(state) && side.is_none() {
-            uses.extend(state.values().flat_map(|record| by_values_of_record(family, key, state, record)));
-        } else if side.is_none()
-            && state.is_conflict()
-            && uses.iter().any(|it| family.maker(it).is_some_and(|it| !family.stands(it)))
-        {
-            // A fallen change no longer frees the key, so somebody has deleted what came back.
-            uses = [now.clone()].into();
-        } else if uses.is_empty() {
-            uses = by_values_of_record(family, key, state, side);
-        }
-        if uses.is_empty() {
-            let is_outcome =
-                |it: &Option<Bytes>| family.maker(&now).is_some_and(|last| last.after(key) == *it);
-            let base = state.base().filter(|_| state.is_conflict());
-            let is_recorded = |it: &Option<Bytes>| known.iter().any(|(_, known)| known == it);
-            match base {
-                // Had it seen the last change, it would have replaced that side.
-                Some(_) if state.values().any(is_outcome) => uses.extend(before_now.clone()),
-                // Both are edits of the lot that has the key now.
-                Some(base)
-                    if !state.values().any(is_recorded) && (is_outcome(&base) || !is_recorded(&base)) =>
-                {
-                    uses.insert(now.clone());
-                }
-                _ if known.is_empty() => _ = uses.insert(None),
-                _ => return uses,
-            }
-        }
-        found.append(&mut uses);
-    }
-    found
-}
-
-/// An edited record is of the only use in which the key had land, unless the sides were drawn under a free key.
-fn by_values_of_record(family: &Family, key: &str, state: &State, record: &Option<Bytes>) -> BTreeSet<Use> {
-    let with_land = family.known_values(key).into_iter().filter(|(_, known)| known.is_some());
-    let uses = BTreeSet::from_iter(with_land.map(|(found, _)| found));
-    let is_sure = record.is_some() && uses.len() == 1 && state.base() != Some(None);
-    if is_sure { uses } else { BTreeSet::new() }
 }

@@ -262,3 +262,20 @@ fn a_renumbering_is_recorded_though_a_new_lot_takes_the_old_number() {
     assert!(str::from_utf8(&lineage).unwrap().contains(r#""x":"#));
     assert_eq!(other.set("a", "owner", "Omar").checkin().joined[0], "a");
 }
+
+#[test]
+fn a_row_with_fewer_columns_disputes_only_unseen_work_on_those() {
+    for (unsent, sides) in [(lot("a", "Ines", "shop"), 1), (lot("a", "Slip", "wood"), 2)] {
+        let fleet = fleet_with(["a", "b"]);
+        let van = fleet.van("van-1");
+        home(&van).put("a", &unsent).unwrap();
+        let rows = export(&van, None)
+            .replace("Slip", "Ines")
+            .replace("shop", "wood")
+            .replace(r#","use":"wood""#, "");
+        home(&fleet.depot).import_file(read(&fleet.depot, &rows, "lot"), false, || Ok(())).unwrap();
+        fleet.sync(&van);
+        let state = state_of_a(&fleet);
+        assert!(state.values().count() == sides && state.holds(&Some(unsent.into())), "{state:?}");
+    }
+}

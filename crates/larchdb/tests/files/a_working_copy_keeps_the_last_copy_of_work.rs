@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use larchdb::files::{Extent, IfStale, ImportOptions};
-use larchdb::{Choice, Coverage, KeyRange};
+use larchdb::{Choice, Coverage, Edit, KeyRange};
 
 use crate::devices::a_device_holds_only_its_ranges::device;
 use crate::files::a_file_replaces_only_what_its_writer_saw::{export, fleet_with, read};
@@ -71,6 +71,8 @@ fn a_layer_that_was_read_through_a_filter_deletes_nothing_unasked() {
     let (_dir, work) = six_lots();
     work.write(work.copied("frame").erase("c").erase("e")).is_refused("without 2 of its features");
     assert_eq!(counts(&work.force()), [0, 0, 2, 0]);
+    let notes = work.write(work.copied("frame").erase("a")).checkin().notes;
+    assert!(notes.iter().any(|note| note.contains("without \"a\", so that is deleted")), "{notes:?}");
 }
 
 #[test]
@@ -126,4 +128,68 @@ fn the_other_work_of_a_lost_van_is_kept_too() {
         states(&main_of(&fleet.depot))[&b"b"[..]],
         ["Ines", "Slip"].map(|it| Some(lot("b", it, "wood").into()))
     );
+}
+
+#[test]
+fn every_side_that_a_lost_van_had_is_kept() {
+    for is_edited in [false, true] {
+        let fleet = fleet_with(["a", "b"]);
+        let lost = fleet.van("van-1");
+        let work = Work::of(&lost, &Extent::default());
+        home(&lost).put("a", lot("a", "Wen", "wood")).unwrap();
+        work.set("a", "owner", "Ann").checkin();
+        is_edited.then(|| work.set("a", "use", "farm"));
+        let saved = Work { branch: home(&fleet.depot), ..work }.force().saved;
+        let due = [("Ann", "wood"), ("Ines", "wood"), ("Wen", if is_edited { "farm" } else { "wood" })];
+        assert_eq!(states(&saved)[&b"a"[..]], due.map(|(owner, usage)| Some(lot("a", owner, usage).into())));
+    }
+}
+
+#[test]
+fn a_device_that_cannot_tell_whether_a_row_has_merged_leaves_it_to_a_van() {
+    for is_lost in [false, true] {
+        let fleet = fleet_with(["a", "b"]);
+        let van = fleet.van("van-1");
+        commit_edit(&home(&van), Edit::put("a", lot("a", "Buyer", "wood")));
+        let work = Work::of(&van, &Extent { range: ("a".."c").into(), ..Extent::default() });
+        (!is_lost).then(|| fleet.sync(&van));
+        commit_edit(&home(&fleet.depot), Edit::put("a", lot("a", "Wen", "wood")));
+        let tablet = device(&fleet, "tablet", &Coverage::from(KeyRange::from("a".."c")));
+        let work = Work { branch: home(&tablet), ..work };
+        for usage in ["farm", "pond"] {
+            let done = work.set("b", "use", usage).checkin();
+            assert!(
+                done.changed == 1 && done.notes.len() == 1 && done.notes[0].contains("cannot tell"),
+                "{done:?}"
+            );
+            assert_eq!(lots_in(&work)["a"][0], "Buyer");
+        }
+        fleet.sync(&tablet);
+        let work = Work { branch: home(&fleet.depot), ..work };
+        if is_lost {
+            work.is_refused("shows work on \"a\" that");
+        } else {
+            work.checkin();
+            assert_eq!(lots_in(&work)["a"][0], "Wen");
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_remove_a_check_in_that_a_restored_depot_has_lost() {
+    let fleet = fleet_with(["a", "b"]);
+    let van = fleet.van("van-1");
+    let restored = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+    let work = Work::of(&van, &Extent { range: ("a".."c").into(), ..Extent::default() });
+    work.set("a", "owner", "Buyer").checkin();
+    fleet.sync(&van);
+    work.checkin();
+
+    restored.confirm_members().unwrap();
+    (0..3).for_each(|day| _ = commit_edit(&home(&restored), Edit::put("other", day.to_string())));
+    let fleet = Fleet { served: serve(&restored, &[]), depot: restored, dir: fleet.dir };
+    let tablet = device(&fleet, "tablet", &Coverage::from(KeyRange::from("a".."c")));
+    let work = Work { branch: home(&tablet), ..work };
+    work.checkin();
+    assert_eq!(lots_in(&work)["a"][0], "Buyer");
 }

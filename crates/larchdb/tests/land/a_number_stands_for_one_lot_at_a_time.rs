@@ -470,3 +470,33 @@ fn a_split_that_has_lost_is_not_reverted() {
         assert!(main.revert(&loser).unwrap_err().to_string().contains("no longer as it left it"));
     });
 }
+
+#[test]
+fn nor_does_it_keep_the_rest_of_its_commit_from_being_reverted() {
+    both_ways(|depot, main, other| {
+        supersede(other, &["7"], HALVES);
+        sell(other, "9", "Thief");
+        let day = commit(other);
+        supersede(main, &["7"], &[("30", 0..1), ("31", 1..8)]);
+        merge(depot, other);
+        keep(main, "7*", "\"31\":");
+        main.revert(&day).unwrap();
+        depot.integrate().unwrap();
+        assert_eq!(
+            (&map(main)[..], record(main, "9")),
+            ("30=0..1 31=1..8 8=8..16 9=16..24", parcel("9", &(16..24)))
+        );
+    });
+}
+
+#[test]
+fn an_equal_split_does_not_hide_the_deletion_of_a_piece() {
+    for is_alone in [false, true] {
+        both_ways(|depot, main, other| {
+            [main, other].into_iter().for_each(|branch| supersede(branch, &["7"], HALVES));
+            if is_alone { other.resolving().delete("20") } else { other.delete("20") }.unwrap();
+            merge(depot, other);
+            assert_eq!(open(main), ["20"]);
+        });
+    }
+}

@@ -83,7 +83,7 @@ pub fn sell(branch: &Branch, key: &str, owner: &str) {
 }
 
 impl Work {
-    fn divide(&self, old: &[&str], new: &Pieces) -> &Work {
+    pub fn divide(&self, old: &[&str], new: &Pieces) -> &Work {
         for (key, metres) in new {
             (!old.contains(key)).then(|| self.draw(key));
             let (outline, parents) = (outline(metres), old.join(","));

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use larch_formats::feature::{Record, text_of};
 use larch_formats::fit::Place;
 use larch_geopackage::{Edit, Stashed};
-use larch_history::superseded::{Entries, Lineage, Succession, is_same_land, lineage_key};
+use larch_history::superseded::{Entries, Folded, Lineage, Succession, is_same_land, lineage_key};
 
 use super::plan::Plan;
 use crate::replica::Effect;
@@ -24,6 +25,32 @@ impl Family<'_> {
     pub fn keys(&self) -> impl Iterator<Item = &String> {
         self.parents.iter().chain(&self.children).map(|edit| &edit.key)
     }
+
+    /// What the change that replaces `from` with `into` may hold besides.
+    fn folded(&self, from: &Entries, into: &Entries) -> Folded {
+        let is_another_lot = |edit: &Edit| edit.takes_over_key || edit.is_redrawn;
+        let is_named = |key: &String| self.children.iter().any(|child| child.parents.contains(key));
+        let is_edited = |child: &&&Edit| {
+            let own = Some(&child.key).filter(|_| !is_another_lot(child));
+            let mut parents = child.parents.iter().chain(own).filter_map(|key| from.0.get_key_value(key));
+            into.0.get_key_value(&child.key).is_some_and(|new| parents.any(|old| differ_in_a_field(old, new)))
+        };
+        let deleted = self.parents.iter().filter(|it| is_another_lot(it) && !is_named(&it.key));
+        Folded {
+            edited: self.children.iter().filter(is_edited).map(|it| it.key.clone()).collect(),
+            deleted: deleted.map(|it| it.key.clone()).filter(|key| from.0.contains_key(key)).collect(),
+        }
+    }
+}
+
+/// Whether two lots, each with its key, differ in a field other than one that is part of both keys.
+fn differ_in_a_field(old: (&String, &Bytes), new: (&String, &Bytes)) -> bool {
+    let [first, second] = [old, new].map(|(_, value)| Record::parse(value).unwrap_or_default());
+    let is_in_key = |json: &str, key: &str| key.contains(&*text_of(json).unwrap_or(json.into()));
+    first.fields.keys().chain(second.fields.keys()).any(|name| {
+        let [was, is] = [&first, &second].map(|it| it.fields.get(name).map_or("null", |json| json));
+        was != is && !(is_in_key(was, old.0) && is_in_key(is, new.0))
+    })
 }
 
 /// The changes among `edits`, which are in order of key. One that frees a key comes before the one that takes it.
@@ -116,9 +143,32 @@ fn is_recorded(parent: &str, child: &str, version: &Snapshot) -> Result<bool> {
     }))
 }
 
+/// The lineage that a child follows, under a key that its file showed as free. The crew had `seen` those changes of its parents.
+fn lineage_of_a_free_key(
+    key: &str,
+    seen: &BTreeSet<&String>,
+    version: &Snapshot,
+) -> Result<(Option<Bytes>, Effect)> {
+    let (stored, is_filled) = (version.state(lineage_key(key))?, version.contains(key)?);
+    if let State::Settled(value) = &stored
+        && (value.is_none() || !is_filled)
+    {
+        return Ok((value.clone(), Effect::Replaces));
+    }
+    let mut sides = Vec::new();
+    for side in stored.values() {
+        // The crew had not seen the work that has filled the key, or that disputes it.
+        sides.push(Lineage::read_whole(side.as_ref())?.when_last_free(key));
+    }
+    let shared = |side: &Lineage| side.ids().filter(|id| seen.contains(id)).count();
+    let side = sides.into_iter().max_by_key(|side| (shared(side), std::cmp::Reverse(side.ids().count())));
+    Ok((side.and_then(|it| it.value()), Effect::Joins(None)))
+}
+
 impl Plan<'_> {
     /// Adds the lineage of a family whose edits are in the plan already.
-    pub(super) fn record(&mut self, Family { parents, children }: &Family) -> Result<()> {
+    pub(super) fn record(&mut self, family: &Family) -> Result<()> {
+        let Family { parents, children } = family;
         if !parents.iter().chain(children).any(|edit| self.writes.contains_key(edit.key.as_bytes())) {
             return Ok(());
         }
@@ -154,26 +204,15 @@ impl Plan<'_> {
                     (Stashed::read(planned)?, Effect::Joins(base.clone()))
                 }
                 Some((planned, _)) => (Stashed::read(planned)?, Effect::Replaces),
-                None => match version.state(lineage_key(&key))? {
-                    // Other work has filled the key meanwhile.
-                    State::Settled(value) if value.is_some() && version.contains(&key)? => (
-                        Lineage::when_last_free(&key, |key| version.state(key))?.value(),
-                        Effect::Joins(None),
-                    ),
-                    State::Settled(value) => (value, Effect::Replaces),
-                    // The side that goes with what the crew saw of the parents.
-                    disputed => {
-                        let seen = BTreeSet::from_iter(lineages.values().flat_map(|(it, _)| it.ids()));
-                        let shared = |side: &&Option<Bytes>| {
-                            Lineage::read(side.as_ref()).ids().filter(|id| seen.contains(id)).count()
-                        };
-                        (disputed.values().max_by_key(shared).cloned().flatten(), Effect::Joins(None))
-                    }
-                },
+                None => {
+                    let seen = BTreeSet::from_iter(lineages.values().flat_map(|(it, _)| it.ids()));
+                    lineage_of_a_free_key(&key, &seen, &version)?
+                }
             };
             lineages.insert(key, (Lineage::read_whole(lineage.as_ref())?, effect));
         }
-        let change = Succession::new(from, into, |key| Ok(lineages[key].0.clone()))?;
+        let folded = family.folded(&from, &into);
+        let change = Succession::new(from, into, |key| Ok(lineages[key].0.clone()))?.with_folded(folded);
         for (key, (lineage, effect)) in lineages {
             self.write(lineage_key(&key), lineage.then(&key, &change).value(), effect)?;
         }

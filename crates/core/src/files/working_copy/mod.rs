@@ -14,6 +14,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::LeftOut;
 use larch_geopackage::{Conflict, Extent, Refreshed, Side, Staleness, Stashed, Token, WorkingCopy, guard};
+use larch_history::coverage_of;
 use larch_history::imports::Imports;
 use larch_history::superseded::{Lineage, parent_of};
 use larch_tree::{Coverage, Edit, KeyRange};
@@ -128,7 +129,7 @@ pub fn fill(
     let (mut left_out, mut left_out_count) = (Vec::new(), 0);
     let keys = WorkingCopy::create(
         file,
-        (origin(branch, &from, None)?, token(&branch.replica)),
+        (origin(branch, &from, None, Vec::new())?, token(&branch.replica)),
         (extent, &layouts::find(from.nodes(), range)?.columns),
         (&source, &Selection::new(&from, KeyRange::ALL)),
         conflicts(&from, range.clone()),
@@ -186,7 +187,7 @@ pub fn save_and_refresh(
         let version = branch.snapshot()?;
         let copies = Copies::of(&edits, cursor, branch.name(), &version)?;
         copies.add_restored(&copy, &mut edits)?;
-        let missing = missing_work::find((&copy, &edits), &copies, branch, &version)?;
+        let missing = missing_work::find((&copy, &edits), (&copies, options.force), branch, &version)?;
         let mut report = Plan::of(&edits, &copies, &missing, version.clone())?.report;
         let slips = slips::find((&edits, &shown, elsewhere.as_ref()), arrival, &missing, branch, &version)?;
         report.notes.extend(slips.iter().map(|slip| match options.force {
@@ -207,7 +208,7 @@ pub fn save_and_refresh(
     let version = Snapshot::new(edit.session.clone(), edit.head.clone());
     let copies = Copies::of(&edits, cursor, branch.name(), &version)?;
     copies.add_restored(&copy, &mut edits)?;
-    let missing = missing_work::find((&copy, &edits), &copies, branch, &version)?;
+    let missing = missing_work::find((&copy, &edits), (&copies, options.force), branch, &version)?;
     let slips = slips::find((&edits, &shown, elsewhere.as_ref()), arrival, &missing, branch, &version)?;
     if !slips.is_empty() && !options.force {
         return Err(Error::Invalid(slips.iter().join("\n")));
@@ -242,7 +243,7 @@ pub fn save_and_refresh(
         if edits.edits.is_empty() { standing::checked_in_as(&shown) } else { Some(hex::encode(edits.file)) };
     let (now, range) = (&report.saved, copy.range());
     // Without that version, every feature is compared.
-    let shown = replica.resume_point(branch.name(), cursor).ok();
+    let shown = replica.resume_point(branch.name(), cursor).ok().filter(|_| !standing::has_kept_rows(&shown));
     let shown = shown.filter(|shown| shown.coverage() == now.coverage());
     let changed = shown.as_ref().map(|shown| shown.diff(now, range.clone()).map(|update| Ok(update?.key)));
     let source = Selection::new(now, range.clone());
@@ -251,9 +252,11 @@ pub fn save_and_refresh(
         .into_iter()
         .flat_map(|keys| held.intersection(&keys.into()).ranges())
         .flat_map(|part| conflicts(now, part));
-    let refresh = |origin| Ok(copy.refresh(edits, (&source, origin), &held, changed, open)?);
-    match origin(branch, now, checked_in_as).and_then(refresh) {
-        Ok(Refreshed { news, conflicts, stale }) => {
+    let kept = coverage_of(missing.kept_keys());
+    let refresh = |origin| Ok(copy.refresh(edits, (&source, origin), &held.without(&kept), changed, open)?);
+    match origin(branch, now, checked_in_as, missing.kept).and_then(refresh) {
+        Ok(Refreshed { news, conflicts, mut stale }) => {
+            stale.retain(|key, _| !kept.contains(key.as_bytes()));
             (report.refreshed, report.conflicts) = (news, conflicts);
             report.notes.extend(notes_on(stale));
         }

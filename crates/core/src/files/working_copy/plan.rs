@@ -49,6 +49,14 @@ impl<'a> Plan<'a> {
             passed_over: BTreeSet::new(),
             taken_back: Keys::default(),
         };
+        let mut kept = Keys::default();
+        missing.kept_keys().for_each(|key| kept.add(key.as_bytes()));
+        plan.report.notes.extend(kept.named().map(|keys| {
+            format!(
+                "this device cannot tell whether the file's rows for {keys} are out of date or have work that the fleet \
+                 lacks, so they stay as they are; check the file in on a van"
+            )
+        }));
         found.choices.iter().try_for_each(|choice| plan.choose(choice))?;
         if copies.is_retry(found, &plan.report.saved)? {
             plan.report.notes.push("these edits were saved when the file was last sent".into());
@@ -57,14 +65,11 @@ impl<'a> Plan<'a> {
         let families = families(&found.edits, &plan.report.saved)?;
         let in_families = BTreeSet::from_iter(families.iter().flat_map(Family::keys));
         for edit in &found.edits {
-            let (is_repeat, is_ahead) = (copies.may_have_saved(edit)?, missing.contains_key(&edit.key));
+            let (is_repeat, is_ahead) =
+                (copies.may_have_saved(edit)?, missing.values.contains_key(&edit.key));
             plan.add(edit, is_repeat, is_ahead, in_families.contains(&edit.key))?;
         }
-        for (key, shown) in missing.iter().filter(|(key, _)| found.of(key).is_none()) {
-            if !plan.writes.contains_key(key.as_bytes()) {
-                plan.write_stashed(key.clone().into(), shown.clone(), Effect::Joins(None));
-            }
-        }
+        missing.values.iter().try_for_each(|(key, shown)| plan.add_missing(key, shown, found.of(key)))?;
         for edit in &found.edits {
             if copies.was_uploaded || copies.may_have_saved(edit)? {
                 plan.take_back(&edit.key, [&edit.base, &edit.edited], copies)?;
@@ -112,6 +117,19 @@ impl<'a> Plan<'a> {
         self.report
             .joined
             .extend((joins && !earlier.is_some_and(|(_, effect)| effect.joins())).then_some(key));
+    }
+
+    /// Makes a side of each value that only the file has `shown`. An `edit` carries the one that it was made from.
+    fn add_missing(&mut self, key: &str, shown: &[Option<Stashed>], edit: Option<&Edit>) -> Result<()> {
+        let base = edit.map(|it| Stashed::read(&it.base)).transpose()?;
+        let mut sides: BTreeSet<_> = shown.iter().map(Stashed::read).collect::<Result<_, _>>()?;
+        sides.retain(|side| Some(side) != base.as_ref());
+        let planned = self.writes.get(key.as_bytes()).map(|(value, _)| Stashed::read(value)).transpose()?;
+        if let Some(first) = sides.first().cloned() {
+            let key = Bytes::from(key.to_owned());
+            self.write(key, planned.unwrap_or(first), Effect::JoinsWith(sides.into_iter().collect()))?;
+        }
+        Ok(())
     }
 
     fn choose(&mut self, choice: &Choice) -> Result<()> {

@@ -31,7 +31,7 @@ pub fn find(
     version: &Snapshot,
 ) -> Result<Vec<Slip>> {
     let (mut of_unknown_age, mut premature) = (Keys::default(), Keys::default());
-    missing.keys().for_each(|key| premature.add(key.as_bytes()));
+    missing.values.keys().for_each(|key| premature.add(key.as_bytes()));
     let (parents, mut baseless): (HashSet<_>, _) =
         (found.edits.iter().flat_map(|edit| &edit.parents).collect(), Keys::default());
     for edit in &found.edits {

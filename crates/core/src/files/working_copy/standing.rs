@@ -39,10 +39,34 @@ pub struct Standing {
     /// The keys in which it differed from its mainline.
     #[serde(default)]
     unmerged: Suspects,
+    /// The name that the file had at its last check-in with edits. A device hears of that, and of no other commit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_check_in: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    kept: Vec<Kept>,
+}
+
+/// Rows that a device has left as they were.
+#[derive(Serialize, Deserialize)]
+pub struct Kept {
+    /// That of the version which they show.
+    pub standing: Option<Standing>,
+    pub keys: BTreeSet<String>,
+}
+
+/// A version that some of a file's rows show, and that may have work which a branch lacks.
+pub struct Ahead {
+    pub standing: Option<Standing>,
+    /// The keys in which it may.
+    pub suspects: Suspects,
+    /// The rows, if they are [`Kept`].
+    pub kept_keys: Option<BTreeSet<String>>,
+    /// Whether the branch is a device's, which cannot tell if it lacks that work however often it syncs.
+    pub is_unknown: bool,
 }
 
 /// Some keys, by their digests. `None` is every key.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Suspects(Option<BTreeSet<u32>>);
 
 impl Suspects {
@@ -68,8 +92,13 @@ fn merged_commits(version: &Snapshot) -> Result<u64> {
     Ok(Slice::under(version.nodes(), ledger)?.map_or(ledger.len(), |slice| slice.of.commits))
 }
 
-/// What a file that shows `version` records of it. It may have been `checked_in_as` some name.
-pub fn origin(branch: &Branch, version: &Snapshot, checked_in_as: Option<String>) -> Result<Origin> {
+/// What a file that shows `version` records of it. It may have been `checked_in_as` some name, and have `kept` rows.
+pub fn origin(
+    branch: &Branch,
+    version: &Snapshot,
+    checked_in_as: Option<String>,
+    kept: Vec<Kept>,
+) -> Result<Origin> {
     let (session, head, replica) = (version.nodes(), version.head(), &branch.replica);
     let ledger = head.mainline.ledger;
     let last = ledger.len().checked_sub(1).map(|rank| ledger.at_rank(session, rank)).transpose()?.flatten();
@@ -78,7 +107,11 @@ pub fn origin(branch: &Branch, version: &Snapshot, checked_in_as: Option<String>
     // A branch may show a newer mainline than the one that its saves will be committed on.
     let stint_start = tables::STINT_STARTS.get(session, &branch.name().into())?;
     let base = stint_start.as_ref().unwrap_or(head);
+    let imports = Imports::of(session, branch.name());
+    let receipts = checked_in_as.as_ref().map(|name| imports.receipts(name)).transpose()?;
     let standing = Standing {
+        last_check_in: checked_in_as.clone().filter(|_| receipts.is_none_or(|it| it.undone_count() == 0)),
+        kept,
         checked_in_as: checked_in_as.filter(|name| waiting.any(|notice| notice.is_of(name))),
         member: replica.name().into(),
         branch: branch.name().into(),
@@ -97,7 +130,12 @@ pub fn origin(branch: &Branch, version: &Snapshot, checked_in_as: Option<String>
 }
 
 pub fn checked_in_as(origin: &Origin) -> Option<String> {
-    Standing::deserialize(&origin.standing).ok()?.checked_in_as
+    let shown = Standing::deserialize(&origin.standing).ok()?;
+    shown.checked_in_as.or(shown.last_check_in)
+}
+
+pub fn has_kept_rows(origin: &Origin) -> bool {
+    Standing::deserialize(&origin.standing).is_ok_and(|it| !it.kept.is_empty())
 }
 
 /// The branch and replica that last wrote the file, unless that is known to be `branch`.
@@ -131,39 +169,69 @@ pub fn is_kept_beside(origin: &Origin, branch: &Branch, version: &Snapshot) -> R
         && tables::BRANCHES.has(session, &shown.branch)?)
 }
 
-/// The keys in which the file may show work that `version` of `branch` lacks. `None` if that is known to have it all.
-pub fn keys_ahead(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Option<Suspects>> {
+/// The versions that the file shows, less those that `version` of `branch` is known to have all the work of.
+pub fn ahead_of(origin: &Origin, branch: &Branch, version: &Snapshot) -> Result<Vec<Ahead>> {
     let (session, head) = (version.nodes(), version.head());
-    let (ledger, pending) = (head.mainline.ledger, head.pending(session, &[])?);
-    let lacking = |ids: &[CommitId]| -> Result<Vec<CommitId>> {
-        let unlisted = |&id| Ok((!pending.contains(&id) && !ledger.lists(session, id)?).then_some(id));
-        ids.iter().map(unlisted).flatten_ok().collect()
-    };
-    let Ok(shown) = Standing::deserialize(&origin.standing) else {
+    let Ok(mut shown) = Standing::deserialize(&origin.standing) else {
         let is_covered = match origin_in(session, &origin.cursor)? {
-            Some((mainline, tips)) => ledger.covers(session, mainline.ledger)? && lacking(&tips)?.is_empty(),
+            Some((mainline, tips)) => {
+                head.mainline.ledger.covers(session, mainline.ledger)? && lacking(version, &tips)?.is_empty()
+            }
             None => false,
         };
-        return Ok((!is_covered).then(Suspects::default));
+        let ahead =
+            Ahead { standing: None, suspects: Suspects::default(), kept_keys: None, is_unknown: false };
+        return Ok(Vec::from_iter((!is_covered).then_some(ahead)));
     };
-    let (last, tips) =
-        shown.newest.split_at(shown.tips.map_or(0, |it| shown.newest.len().saturating_sub(it)));
-    // A device lists no other member's commits, so it can only count them.
-    let lacks_last = Slice::under(session, ledger)?.is_none() && !lacking(last)?.is_empty();
-    if merged_commits(version)? < shown.merged || lacks_last {
-        return Ok(Some(Suspects::default()));
-    }
-    let is_own = shown.is_of(branch, version)?;
-    for id in lacking(tips)? {
-        // A branch that has dropped a commit of its own, as an undo may, did so knowingly.
-        if !(is_own && tables::COMMITS.has(session, &id)?) {
-            return Ok(Some(shown.unmerged));
+    let kept =
+        std::mem::take(&mut shown.kept).into_iter().filter_map(|it| Some((it.standing?, Some(it.keys))));
+    let mut all = Vec::new();
+    for (standing, kept_keys) in kept.chain([(shown, None)]) {
+        if let Some((suspects, is_unknown)) = standing.keys_ahead(branch, version)? {
+            all.push(Ahead { standing: Some(standing), suspects, kept_keys, is_unknown });
         }
     }
-    Ok((!is_own && !shown.has_saves_in(version, &pending)?).then_some(shown.unmerged))
+    Ok(all)
+}
+
+/// Those of the commits that `version` does not list. A device lists only its own.
+fn lacking(version: &Snapshot, ids: &[CommitId]) -> Result<Vec<CommitId>> {
+    let (session, head) = (version.nodes(), version.head());
+    let (ledger, pending) = (head.mainline.ledger, head.pending(session, &[])?);
+    let unlisted = |&id| Ok((!pending.contains(&id) && !ledger.lists(session, id)?).then_some(id));
+    ids.iter().map(unlisted).flatten_ok().collect()
 }
 
 impl Standing {
+    /// The keys in which it may have work that `version` lacks, and whether that [is unknown](Ahead::is_unknown).
+    fn keys_ahead(&self, branch: &Branch, version: &Snapshot) -> Result<Option<(Suspects, bool)>> {
+        let (session, head) = (version.nodes(), version.head());
+        let slice = Slice::under(session, head.mainline.ledger)?;
+        let (last, tips) =
+            self.newest.split_at(self.tips.map_or(0, |it| self.newest.len().saturating_sub(it)));
+        if merged_commits(version)? < self.merged || slice.is_none() && !lacking(version, last)?.is_empty() {
+            return Ok(Some((Suspects::default(), false)));
+        }
+        let (is_own, mut absent) = (self.is_of(branch, version)?, Vec::new());
+        for id in lacking(version, tips)? {
+            // A branch that has dropped a commit of its own, as an undo may, did so knowingly.
+            absent.extend((!(is_own && tables::COMMITS.has(session, &id)?)).then_some(id));
+        }
+        let lacks_saves = !is_own && !self.has_saves_in(version, &head.pending(session, &[])?)?;
+        let mut heights = absent.iter().map(|id| id.height).chain(self.saves_height.filter(|_| lacks_saves));
+        let may_have_merged = |it: &Slice| {
+            heights.all(|height| height < it.of.next_height) && !(lacks_saves && self.checked_in_as.is_some())
+        };
+        let is_unknown = !is_own && slice.as_ref().is_some_and(may_have_merged);
+        // A depot that was restored may have merged as many commits again.
+        if is_unknown
+            && !self.last_check_in.as_ref().map_or(Ok(true), |name| has_heard_of(name, branch, version))?
+        {
+            return Ok(Some((Suspects::default(), true)));
+        }
+        Ok((lacks_saves || !absent.is_empty()).then(|| (self.unmerged.clone(), is_unknown)))
+    }
+
     /// Whether `version` comes from the very branch that the file shows. A replica that was restored, or cloned again,
     /// has other saves under the same names.
     fn is_of(&self, branch: &Branch, version: &Snapshot) -> Result<bool> {
@@ -181,9 +249,7 @@ impl Standing {
     fn has_saves_in(&self, version: &Snapshot, pending: &BTreeSet<CommitId>) -> Result<bool> {
         let (session, ledger) = (version.nodes(), version.head().mainline.ledger);
         let Some(height) = self.saves_height else { return Ok(true) };
-        if let Some(name) = &self.checked_in_as
-            && HeardImports::since(session, Ledger::default())?.iter().any(|notice| notice.is_of(name))
-        {
+        if self.checked_in_as.as_ref().map_or(Ok(false), |name| is_among_notices(name, version))? {
             return Ok(true);
         }
         let holds_saves = |summary: &Summary| match &self.checked_in_as {
@@ -202,4 +268,14 @@ impl Standing {
         let merged = merged.take_while(|commit| !commit.as_ref().is_ok_and(|(id, _)| id.height < height));
         pending.chain(merged).process_results(|mut later| later.any(|(_, summary)| holds_saves(&summary)))
     }
+}
+
+fn is_among_notices(file: &str, version: &Snapshot) -> Result<bool> {
+    Ok(HeardImports::since(version.nodes(), Ledger::default())?.iter().any(|notice| notice.is_of(file)))
+}
+
+/// Whether a device knows of a check-in of that file, its own or another member's.
+fn has_heard_of(file: &str, branch: &Branch, version: &Snapshot) -> Result<bool> {
+    Ok(Imports::of(version.nodes(), branch.name()).receipts(file)?.exist()
+        || is_among_notices(file, version)?)
 }

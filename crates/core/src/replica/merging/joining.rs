@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_history::superseded::Use;
+use larch_history::superseded::{Use, parent_of};
 use larch_history::{Change, CommitId, Side, State, Update, Version};
 use larch_records::streams::batches;
 use larch_tree::{Difference, Edit, KeyRange};
@@ -20,6 +20,8 @@ pub enum Effect {
     Joins(Option<Option<Bytes>>),
     /// The same, for one that was made on another lot than the key now stands for.
     JoinsLate(Option<Option<Bytes>>, Use),
+    /// It joins them, and so do these others.
+    JoinsWith(Vec<Option<Bytes>>),
     /// It was made from an older value, and writes only the fields in which it differs from `unedited`. That is the
     /// key's value, less any of these edits that other work has made too.
     EditsFields {
@@ -29,7 +31,7 @@ pub enum Effect {
 
 impl Effect {
     pub fn joins(&self) -> bool {
-        matches!(self, Effect::Joins(_) | Effect::JoinsLate(..))
+        matches!(self, Effect::Joins(_) | Effect::JoinsLate(..) | Effect::JoinsWith(_))
     }
 }
 
@@ -105,6 +107,15 @@ impl HeadEdit<'_> {
         let states = sorted.map(|edit| {
             let (Edit { key, value }, effect) = edit?;
             bounds.require_key(&key)?;
+            if let Effect::JoinsWith(others) = effect {
+                let mut state = before.state(nodes, &key)?;
+                for value in others.iter().chain([&value]) {
+                    let value = sameness.as_spelt_in(&state, value);
+                    restated.note(&key, &value)?;
+                    state = state.joined(&value, self.replica.name());
+                }
+                return Ok((key, state));
+            }
             let used = if let Effect::JoinsLate(_, used) = &effect { Some(used.clone()) } else { None };
             if let Effect::Joins(made_from) | Effect::JoinsLate(made_from, _) = effect {
                 let found = before.state(nodes, &key)?;
@@ -146,6 +157,10 @@ impl HeadEdit<'_> {
         let mut follows_a_save = false;
         for difference in saves.after.conflicts.diff(&self.session, after.conflicts, KeyRange::ALL) {
             let Difference { key, new, .. } = difference?;
+            // Or an earlier deletion of the lot would pass for part of the late change.
+            if let Some(lot) = parent_of(&key).filter(|_| new.is_some() && !follows_a_save) {
+                follows_a_save = saves.touches(&self.session, &[lot.to_owned().into()])? == [true];
+            }
             let is_in = |it: Change| it.touches(&self.session, std::slice::from_ref(&key)).map(|it| it[0]);
             follows_a_save =
                 follows_a_save || is_in(saves)? && (new.is_some() || !is_in(Change { after, ..saves })?);

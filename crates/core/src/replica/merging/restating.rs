@@ -8,6 +8,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::fit::Place;
 use larch_history::imports::ImportedCells;
+use larch_history::superseded::{is_a_new_child, lineage_key};
 use larch_history::{Change, CommitId, Guesses, Mark, Measured, State, Update, Version, may_be_object};
 use larch_records::streams::batches;
 use larch_store::Session;
@@ -59,6 +60,10 @@ pub struct Restated {
     agreed: Agreed,
     /// Whether some record has fields that its writer never saw.
     carries_fields: bool,
+    /// Those before this one.
+    saves: Change,
+    /// The keys that it deletes, and that are [new children](is_a_new_child).
+    new_children: Vec<Bytes>,
 }
 
 /// The edits that other work has made too.
@@ -85,6 +90,9 @@ impl Agreed {
 impl Restated {
     /// Notes that the save is meant to leave `value` in `key`, alone or as a side. Keys ascend.
     pub fn note(&mut self, key: &Bytes, value: &Option<Bytes>) -> Result<()> {
+        if value.is_none() && is_a_new_child(&self.guessed.session, self.saves, key)? {
+            self.new_children.push(key.clone());
+        }
         if self.guessed.includes(key, value)? {
             let side = self
                 .guessed
@@ -125,6 +133,12 @@ impl Restated {
     }
 }
 
+/// Whether `save` leaves the lineage of any of `keys` alone, and so does not split or join it further.
+fn has_lineage_unchanged(session: &Session, save: Change, keys: &[Bytes]) -> Result<bool> {
+    let lineages = keys.iter().map(|key| lineage_key(&String::from_utf8_lossy(key))).sorted().collect_vec();
+    Ok(!lineages.is_empty() && save.touches(session, &lineages)?.contains(&false))
+}
+
 impl HeadEdit<'_> {
     pub fn guessed(&self) -> Result<Guessed> {
         let (session, sealed, mainline) =
@@ -140,6 +154,8 @@ impl HeadEdit<'_> {
             found: Vec::new(),
             agreed: Agreed::default(),
             carries_fields: false,
+            saves: Change { before: self.head.sealed, after: self.head.working },
+            new_children: Vec::new(),
         })
     }
 
@@ -149,12 +165,19 @@ impl HeadEdit<'_> {
         mut after: Version,
         restated: Restated,
     ) -> Result<()> {
-        let Restated { guessed: Guessed { session, sealed, .. }, found, mut agreed, carries_fields } =
-            restated;
+        let Restated {
+            guessed: Guessed { session, sealed, .. },
+            found,
+            mut agreed,
+            carries_fields,
+            new_children,
+            ..
+        } = restated;
         agreed.store(&session)?;
         self.ends_by_field = carries_fields && !Policy::read(&session)?.merges_fields;
         let save = Change { before: self.head.working, after }.updates(&session);
         if self.ends_by_field
+            || has_lineage_unchanged(&session, Change { before: self.head.working, after }, &new_children)?
             || ImportedCells::are_corrected_by(&session, &self.head, save)?
             || self.must_seal_before(after)?
             || after != self.head.working && self.must_seal_for_the_date()?

@@ -72,6 +72,7 @@ impl HeadEdit<'_> {
         }
         self.require_no_slip_returns(targets, &open, selection)?;
         let writes = draft.withdrawing(Withdrawing::Writes, targets, selection)?;
+        let writes = superseding::fit_to_splits(self, targets, writes)?;
         let left = draft.withdrawing(Withdrawing::Withdrawals, &fixed, selection)?.standing;
         Ok(RevertPlan {
             author: targets.first().map_or("", HeldCommit::author).into(),

@@ -1,6 +1,7 @@
 //! An operator's acceptance of held commits. It covers no later ones, which may have come since the operator looked.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use larch_history::{CommitId, HeldCommit, Sight, held};
@@ -9,10 +10,11 @@ use larch_store::{Batch, Session};
 use super::evidence::Evidence;
 use super::holding::Reviewer;
 use super::rejecting::{rejections_over, with_followers};
-use super::rejections::Rejection;
+use super::rejections::{RejectedWrites, Rejection};
 use super::{FreshStarts, Review};
 use crate::replica::commit_if_any;
 use crate::replica::commits::{CommitState, Commits};
+use crate::replica::superseding::children_of_old_changes;
 use crate::tables::APPROVED;
 use crate::{Error, Replica, Result};
 
@@ -58,6 +60,7 @@ pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Resu
     let held: Vec<_> = named.into_iter().sorted().dedup().map(|id| held(session, id)).try_collect()?;
     let mut last = BTreeSet::new();
     require_no_barred_rejection(evidence, &held, commits)?;
+    require_no_rejected_land(evidence, &held)?;
     for held in held {
         APPROVED.set(&mut batch, &held.id, &());
         held.commit.parents.iter().for_each(|&parent| _ = last.remove(&(parent, held.author().to_owned())));
@@ -81,6 +84,38 @@ fn require_no_barred_rejection(
                 "{by} rejected part of that work, but its key has since been revoked or has expired. First run \
                  `larch accept {id}` to keep its rejection, or `larch integrate --write-off {id}` to drop it"
             )));
+        }
+    }
+    Ok(())
+}
+
+/// A split of Larch 0.4 gave its children no lineage, so merging cannot set work on them against its rejection.
+fn require_no_rejected_land(evidence: &Evidence, held: &[HeldCommit]) -> Result<()> {
+    let (sight, rejections) = (&evidence.sight, rejections_over(evidence, held)?);
+    for Rejection { held: rejection, targets, .. } in &rejections {
+        let targets: Vec<_> = targets
+            .iter()
+            .map(|&id| sight.find(id))
+            .flatten_ok()
+            .map_ok(Arc::unwrap_or_clone)
+            .try_collect()?;
+        for (maker, child) in children_of_old_changes(sight.session, &targets, rejection.marks)? {
+            for later in held.iter().filter(|it| it.id != maker) {
+                let update =
+                    later.change.updates_of(sight.session, std::slice::from_ref(&child))?.flatten_ok().next();
+                let rejected = RejectedWrites::of(evidence, later, &rejections);
+                if update.map_or(Ok(None), |update| rejected.left_of(update?))?.is_some()
+                    && sight.saw(later.id, maker)?
+                    && !sight.saw(later.id, rejection.id)?
+                {
+                    return Err(Error::Invalid(format!(
+                        "commit {} changes \"{}\", which a rejected split or join of an earlier release had made. That \
+                         would cover its land twice, so first reject the saves of that key",
+                        later.id.short(),
+                        child.escape_ascii()
+                    )));
+                }
+            }
         }
     }
     Ok(())

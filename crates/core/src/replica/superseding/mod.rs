@@ -13,7 +13,10 @@ use larch_history::superseded::{Entries, Lineage, Succession, Uses, lineage_key,
 use larch_tree::KeyRange;
 use rayon::prelude::*;
 pub(super) use rulings::{Ruled, Settled, with_late_sides, with_rulings};
-pub(super) use taking_back::{Withdrawn, has_an_old_change, record_revert, resolves_a_lineage, withdrawn_by};
+pub(super) use taking_back::{
+    Withdrawn, children_of_old_changes, fit_to_splits, has_an_old_change, record_revert, resolves_a_lineage,
+    withdrawn_by,
+};
 
 use super::{Branch, Snapshot};
 use crate::{Error, Result};

@@ -53,7 +53,12 @@ pub fn with_rulings(edit: &HeadEdit, after: Version, how: Settled) -> Result<Rul
     }
     records.retain(|key| !ruling.writes.contains_key(key.as_bytes()));
     for key in uses.with_lineage(records)? {
-        ruling.keep_side(&key, &after.contents.get(session, key.as_bytes())?)?;
+        if !ruling.writes.contains_key(key.as_bytes()) {
+            ruling.keep_side(&key, &after.contents.get(session, key.as_bytes())?)?;
+        }
+    }
+    if how == Settled::ByValue {
+        keep_given_values(edit, after, &mut ruling)?;
     }
     // A child of Larch 0.4 may have a key that is too long for a lineage.
     let writes = ruling.writes.into_iter().filter(|(key, _)| key.len() <= crate::MAX_KEY);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_history::superseded::{Lineage, Succession, is_same_land, lineage_key, parent_of};
-use larch_history::{Change, State, Update};
+use larch_history::{Change, CommitId, HeldCommit, Mark, State, Update, Withdrawal};
 use larch_store::Session;
 use larch_tree::{Difference, KeyRange, Tree};
 
@@ -59,7 +59,6 @@ pub fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<
     for (key, ..) in &left {
         standing.extend(sides(&working.state(session, key)?)?.iter().flat_map(Lineage::ids).cloned());
     }
-    require_old_changes_as_left(edit, changes, &withdrawn)?;
     withdrawn.changes.retain(|id, _| standing.contains(id));
     for (key, (state, written), rules) in left {
         let (Some(lot), now) = (parent_of(&key), working.state(session, &key)?) else { continue };
@@ -92,24 +91,88 @@ pub fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<
     Ok(withdrawn)
 }
 
+/// The `writes` of the ascending `targets` that a revert withdraws. Those of a change that has lost a conflict are gone
+/// already, and withdrawing its deletions would bring its parents back over the winner's land.
+pub fn fit_to_splits(edit: &HeadEdit, targets: &[HeldCommit], writes: Withdrawal) -> Result<Withdrawal> {
+    let (session, mut spared) = (&edit.session, BTreeMap::<Bytes, Vec<CommitId>>::new());
+    for (id, made) in changes_made(session, targets, writes.marks)? {
+        let (mut lost, mut others) = (BTreeSet::new(), BTreeSet::new());
+        for change in made.values() {
+            let Some(parent) = change.parents().next().map(|it| lineage_key(it)) else { continue };
+            let now = sides(&edit.head.working.state(session, &parent)?)?;
+            let has_lost =
+                |side: &Lineage| side.overruled.contains(change) && !side.reverted.contains(&change.id);
+            if now.iter().all(has_lost) {
+                lost.extend(change.keys());
+                continue;
+            }
+            others.extend(change.keys());
+            let stands = |key: &[u8]| {
+                Ok(Mark::of(session, writes.standing, key)?.is_some_and(|it| it.targets().contains(&id)))
+            };
+            // Deleting a lineage may have put that write back, and left the others.
+            let records: Vec<_> = change.keys().map(|key| stands(key.as_bytes())).collect::<Result<_>>()?;
+            if !change.marks_children() && (stands(&parent)? || !records.contains(&false)) {
+                require_as_left(edit, targets, change)?;
+            }
+        }
+        for key in lost.iter().filter(|_| lost.is_disjoint(&others)) {
+            for key in [Bytes::from(key.to_string()), lineage_key(key)] {
+                spared.entry(key).or_default().push(id);
+            }
+        }
+    }
+    let rest = writes.sparing(session, &spared)?;
+    // With nothing else to revert, the refusal says why.
+    Ok(if rest.standing.is_empty() { writes } else { rest })
+}
+
+/// The changes that each of the `targets` made in the lineages that `marks` name, by their ids.
+fn changes_made(
+    session: &Session,
+    targets: &[HeldCommit],
+    marks: Tree,
+) -> Result<BTreeMap<CommitId, BTreeMap<String, Succession>>> {
+    let mut made = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for entry in marks.range(session, KeyRange::ALL).filter_ok(|(key, _)| parent_of(key).is_some()) {
+        let (key, mark) = entry?;
+        let mark = Mark::read(&mark);
+        for held in targets.iter().filter(|it| mark.targets().contains(&it.id)) {
+            let found = sides(&held.change.before.state(session, &key)?)?;
+            let written =
+                sides(&held.change.after.state(session, &key)?)?.into_iter().flat_map(|it| it.changes);
+            let new = written.filter(|it| !found.iter().flat_map(Lineage::ids).contains(&it.id));
+            made.entry(held.id).or_default().extend(new.map(|it| (it.id.clone(), it)));
+        }
+    }
+    Ok(made)
+}
+
+/// The keys that got no lineage from those changes, each with the commit that filled it.
+pub fn children_of_old_changes(
+    session: &Session,
+    targets: &[HeldCommit],
+    marks: Tree,
+) -> Result<Vec<(CommitId, Bytes)>> {
+    let mut children = Vec::new();
+    for (id, made) in changes_made(session, targets, marks)? {
+        let unlisted = made.values().flat_map(|it| it.keys().filter(|key| !it.is_listed_at(key)));
+        children.extend(unlisted.map(|key| (id, Bytes::from(key.clone()))));
+    }
+    Ok(children)
+}
+
 /// A change of Larch 0.4 gave its children no lineage, so merging cannot tell what was built on its keys.
-fn require_old_changes_as_left(edit: &HeadEdit, changes: &[Change], withdrawn: &Withdrawn) -> Result<()> {
-    for made in withdrawn.changes.values() {
-        for lot in made.keys().filter(|_| !made.marks_children()) {
-            let now = edit.head.working.state(&edit.session, lot.as_bytes())?;
-            let mut left = None;
-            for change in changes {
-                let [old, new] =
-                    [change.before, change.after].map(|it| it.state(&edit.session, lot.as_bytes()));
-                let new = new?;
-                left = if old? == new { left } else { Some(new) };
-            }
-            if left.is_some_and(|left| !left.values().all(|it| now.holds(it))) {
-                return Err(moved_on(
-                    lot,
-                    "is no longer as it left it; revert the later work on that lot first",
-                ));
-            }
+fn require_as_left(edit: &HeadEdit, targets: &[HeldCommit], made: &Succession) -> Result<()> {
+    for lot in made.keys() {
+        let (now, mut left) = (edit.head.working.state(&edit.session, lot.as_bytes())?, None);
+        for HeldCommit { change, .. } in targets {
+            let [old, new] = [change.before, change.after].map(|it| it.state(&edit.session, lot.as_bytes()));
+            let new = new?;
+            left = if old? == new { left } else { Some(new) };
+        }
+        if left.is_some_and(|left| !left.values().all(|it| now.holds(it))) {
+            return Err(moved_on(lot, "is no longer as it left it; revert the later work on that lot first"));
         }
     }
     Ok(())

@@ -1,0 +1,123 @@
+//! Only a depot knows what each crew had seen. Any other replica resolves what it is sure of, and leaves the rest.
+#![allow(clippy::unwrap_used)]
+
+use larchdb::{Access, Choice, Coverage, Error, KeyRange, Replica};
+
+use super::wrong_land_is_always_a_conflict::{keep, map, open, parcel, resolve, sell, supersede};
+use crate::devices::a_device_holds_only_its_ranges::device;
+use crate::support::*;
+
+fn fleet_with(lot: &str) -> Fleet {
+    let fleet = Fleet::with_keys(0);
+    home(&fleet.depot).put(lot, parcel(lot, &(0..8))).unwrap();
+    fleet
+}
+
+fn sync(fleet: &Fleet, replicas: &[&Replica]) {
+    replicas.iter().for_each(|it| _ = fleet.sync(it));
+}
+
+#[test]
+fn a_drawn_lot_does_not_pass_for_the_piece_that_wanted_its_number() {
+    let fleet = fleet_with("7");
+    let van = fleet.van("van-1");
+    home(&van).put("20", parcel("20", &(30..34))).unwrap();
+    supersede(&home(&fleet.depot), &["7"], &[("20", 0..4), ("21", 4..8)]);
+    fleet.sync(&van);
+    keep(&home(&fleet.depot), "20", "[30,0]");
+    fleet.sync(&van);
+    keep(&home(&van), "20*", "origins");
+    assert_eq!(open(&home(&van)), ["20"]);
+}
+
+#[test]
+fn work_on_a_reverted_change_is_left_to_a_depot() {
+    for (key, side) in [("70", 0), ("7", 1)] {
+        let fleet = fleet_with("7");
+        let main = home(&fleet.depot);
+        main.commit("").unwrap();
+        supersede(&main, &["7"], &[("70", 0..8)]);
+        let renumbering = main.commit("").unwrap().unwrap();
+        if key == "7" { main.put("7", parcel("7", &(30..34))) } else { main.delete("70") }.unwrap();
+        main.revert(&renumbering.short()).unwrap();
+        let refusal = resolve(&home(&fleet.van("van-1")), key, side).unwrap_err().to_string();
+        assert!(refusal.contains("resolve it on a depot"), "{refusal}");
+    }
+}
+
+#[test]
+fn reverting_one_of_two_rival_splits_does_not_show_the_parent() {
+    let fleet = fleet_with("7");
+    let van = fleet.van("van-1");
+    supersede(&home(&fleet.depot), &["7"], &[("20", 0..4), ("21", 4..8)]);
+    supersede(&home(&van), &["7"], &[("30", 0..1), ("31", 1..8)]);
+    let split = home(&van).commit("").unwrap().unwrap();
+    fleet.sync(&van);
+    home(&van).revert(&split.short()).unwrap();
+    assert_eq!(map(&home(&van)), "20=0..4 21=4..8");
+}
+
+#[test]
+fn a_device_resolves_a_lot_whose_relatives_it_does_not_hold() {
+    let north = Coverage::from(KeyRange::prefix(b"n"));
+    for (first, is_limited) in [("s1", false), ("n0", false), ("n0", true)] {
+        let fleet = fleet_with(first);
+        supersede(&home(&fleet.depot), &[first], &[("n1", 0..6), ("s2", 6..8)]);
+        let tablet = if is_limited {
+            let access = Access { only: Some(north.clone()), is_read_only: false };
+            let (invitation, dir) =
+                (fleet.depot.invite_limited("tablet", &access).unwrap(), fleet.dir.path().join("tablet"));
+            Replica::clone_from(&fleet.served.address, dir, &invitation, Default::default()).unwrap()
+        } else {
+            device(&fleet, "tablet", &north)
+        };
+        let [van, seller] = ["van-1", "van-2"].map(|name| fleet.van(name));
+        supersede(&home(&tablet), &["n1"], &[("n2", 0..3), ("n3", 3..6)]);
+        supersede(&home(&van), &["n1"], &[("n4", 0..1), ("n5", 1..6)]);
+        sell(&home(&seller), "n1", "Wen");
+        sync(&fleet, &[&van, &seller, &tablet]);
+        keep(&home(&tablet), "n1", "");
+        keep(&home(&tablet), "n1*", "\"n4\"");
+        fleet.sync(&tablet);
+        assert_eq!(map(&home(&fleet.depot)), "n4=0..1 n5=1..6 s2=6..8");
+        assert_eq!(main_of(&fleet.depot).land().unwrap(), Default::default());
+    }
+}
+
+#[test]
+fn but_it_takes_back_no_change_that_reaches_further() {
+    let fleet = fleet_with("s1");
+    let (main, tablet) = (home(&fleet.depot), device(&fleet, "tablet", &KeyRange::prefix(b"n").into()));
+    main.put("n0", parcel("n0", &(8..16))).unwrap();
+    fleet.sync(&tablet);
+    supersede(&main, &["s1"], &[("n1", 0..8)]);
+    supersede(&home(&tablet), &["n0"], &[("n1", 8..16)]);
+    fleet.sync(&tablet);
+    assert!(matches!(home(&tablet).resolve(KeyRange::ALL, &Choice::Provisional), Err(Error::NotHeld(_))));
+}
+
+#[test]
+fn a_van_shows_its_edit_of_a_reverted_piece_as_a_conflict() {
+    let fleet = fleet_with("7");
+    let van = fleet.van("van-1");
+    supersede(&home(&van), &["7"], &[("7", 0..3), ("20", 3..8)]);
+    let split = home(&van).commit("").unwrap().unwrap();
+    sell(&home(&van), "7", "Wen");
+    fleet.sync(&van);
+    home(&van).revert(&split.short()).unwrap();
+    assert_eq!(open(&home(&van)), ["7"]);
+}
+
+#[test]
+fn a_sale_of_a_deleted_lot_does_not_pass_for_the_piece_that_took_its_number() {
+    let fleet = fleet_with("7");
+    let main = home(&fleet.depot);
+    main.put("8", parcel("8", &(8..16))).unwrap();
+    let van = fleet.van("van-1");
+    sell(&home(&van), "7", "Wen");
+    main.delete("7").unwrap();
+    supersede(&main, &["8"], &[("8", 8..10), ("7", 10..16)]);
+    fleet.sync(&van);
+    let refusal = home(&van).resolve(KeyRange::ALL, &Choice::Author("van-1".into())).unwrap_err().to_string();
+    assert!(refusal.contains("resolve it on a depot"), "{refusal}");
+}
