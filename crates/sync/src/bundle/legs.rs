@@ -9,6 +9,7 @@ use larch_store::Session;
 
 use super::header::{Bundle, Leg};
 use super::overlay::{self, ANY_START};
+use crate::exchange::after_losses::promising_bases;
 use crate::exchange::route::{Holdings, Steps};
 use crate::exchange::step::Step;
 use crate::exchange::{Exchange, sections};
@@ -48,6 +49,9 @@ pub fn way_from(
     if let Some(legs) = legs_from_an_older_mainline(exchange, session, starts)? {
         return Ok(Some(legs));
     }
+    if let Some(from) = start_before_a_loss(session, starts)? {
+        return legs_from(exchange, session, from);
+    }
     let way = |start| {
         if start == ANY_START {
             Ok(overlay::choose(&exchange.replica, session, commits)?.map(|leg| vec![leg]))
@@ -82,6 +86,16 @@ fn legs_from_an_older_mainline(
     Ok(route
         .filter(|route| route.start().is_some_and(|start| start != newest))
         .map(|route| legs_of(route.steps)))
+}
+
+/// One of `starts` that is much nearer this mainline than the newest is, as after a revert. A van may have no stored step from there.
+fn start_before_a_loss(session: &Session, starts: &[MainlineId]) -> Result<Option<MainlineId>> {
+    let Some(newest) = starts.first().map(|id| retained(session, *id)).transpose()?.flatten() else {
+        return Ok(None);
+    };
+    let own = current(session)?.mainline;
+    let bases = promising_bases(session, newest, own, newest.ledger.edits_until(session, own.ledger)?)?;
+    Ok(bases.iter().filter(|it| it.second.is_none()).map(|it| it.start.id()).find(|id| starts.contains(id)))
 }
 
 fn legs_of(steps: Vec<Step>) -> Vec<Leg> {

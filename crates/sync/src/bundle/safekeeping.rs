@@ -14,7 +14,7 @@ use larch_store::{Batch, Session};
 
 use super::header::{Bundle, Header, Leg};
 use super::stream::{Reader, Writer};
-use crate::exchange::references::{references, resolve_references};
+use crate::exchange::references::{Sent, references, resolve_references};
 use crate::exchange::safekeeping::{Around, merged_commit};
 use crate::exchange::sections::{self, blocks_between};
 use crate::{Replica, Result, tables};
@@ -114,7 +114,7 @@ impl Safekept {
         for held in &self.commits {
             writer.item(&encode(&(&held.commit, &held.signature)))?;
             writer.blocks(blocks_between(session, 0, [base.0], [held.ledger.0]))?;
-            writer.blocks(references(session, self.ends, held)?)?;
+            writer.blocks(references(session, self.ends, held, Sent::InBundle)?)?;
             base = if self.names_ends { held.ledger } else { base };
         }
         Ok(())
@@ -158,7 +158,7 @@ impl Safekept {
                 continue;
             }
             let Some((change, marks, saves)) =
-                if_it_fits(reader, |it| resolve_references(it, session, ends, &commit))?
+                if_it_fits(reader, |it| resolve_references(it, session, ends, &commit, Sent::InBundle))?
             else {
                 kept.has_left_garbage = true;
                 continue;

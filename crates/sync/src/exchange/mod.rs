@@ -2,7 +2,7 @@
 //!
 //! Nothing here waits for a network. [Links](crate::sync) and [bundles](crate::bundle) both use it.
 
-mod after_losses;
+pub(crate) mod after_losses;
 pub mod apply;
 mod arrive;
 pub mod calls;

@@ -10,12 +10,25 @@ use super::packing::{read_selection, saves, selection};
 use super::sections::{self, Reader, Section};
 use crate::Result;
 
+/// How the references travel.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sent {
+    ByLink,
+    /// Every release reads bundles, so the choice of their bases is fixed.
+    InBundle,
+}
+
 /// The versions that a commit's old and new states are picked from. When the commit is much of the step they hold
-/// only the step's keys, among which a rank costs next to nothing.
-fn bases(session: &Session, (from, to): (Mainline, Mainline), commit: &Commit) -> Result<Change> {
-    let is_much = !commit.bulk && from.ledger.edits_until(session, to.ledger)? / 4 <= commit.summary.edits;
-    let whole = Change { before: from.version, after: to.version };
-    Ok(if is_much { Change::between(session, whole.before, whole.after)?.change } else { whole })
+/// only the step's keys, among which a rank costs next to nothing. But a step that cancels out, as a wipe and its
+/// revert do, lacks the commit's keys.
+fn bases(session: &Session, (from, to): (Mainline, Mainline), commit: &Commit, sent: Sent) -> Result<Change> {
+    let (whole, edits) =
+        (Change { before: from.version, after: to.version }, from.ledger.edits_until(session, to.ledger)?);
+    if commit.bulk || edits / 4 > commit.summary.edits {
+        return Ok(whole);
+    }
+    let step = Change::between(session, whole.before, whole.after)?;
+    Ok(if sent == Sent::ByLink && step.counts.edits <= edits / 2 { whole } else { step.change })
 }
 
 /// The blocks of a commit's change, for a replica that has the mainlines at both `ends` of its step.
@@ -23,8 +36,9 @@ pub fn references<'a>(
     session: &'a Session,
     ends: (Mainline, Mainline),
     held: &HeldCommit,
+    sent: Sent,
 ) -> Result<impl Iterator<Item = larch_transfer::Result<Bytes>> + use<'a>> {
-    let (bases, mut change, mut all) = (bases(session, ends, &held.commit)?, held.change, Vec::new());
+    let (bases, mut change, mut all) = (bases(session, ends, &held.commit, sent)?, held.change, Vec::new());
     for ((base, other), tree) in pairs(bases).zip(change.trees_mut()) {
         if held.commit.bulk {
             all.extend(whole_tree(session, base, other, *tree)?);
@@ -42,9 +56,10 @@ pub fn resolve_references(
     session: &Session,
     ends: (Mainline, Mainline),
     commit: &Commit,
+    sent: Sent,
 ) -> Result<(Change, Tree, Saves)> {
     let mut change = Change::default();
-    for ((base, other), tree) in pairs(bases(session, ends, commit)?).zip(change.trees_mut()) {
+    for ((base, other), tree) in pairs(bases(session, ends, commit, sent)?).zip(change.trees_mut()) {
         *tree = if commit.bulk {
             let nearer = with_picks(session, base, reader.changes(session, other).map(|it| Ok(it?)))?;
             reader.apply(session, nearer)?

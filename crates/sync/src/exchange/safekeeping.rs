@@ -11,7 +11,7 @@ use larch_store::{Batch, Session};
 use larch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
-use super::references::resolve_references;
+use super::references::{Sent, resolve_references};
 use super::sections::Reader;
 use crate::{Error, Replica, Result, tables};
 
@@ -33,7 +33,7 @@ impl Around {
     /// The change, the marks and the saves that `reader` holds, checked against `commit`.
     pub fn unpack(self, reader: Reader, session: &Session, commit: &Commit) -> Result<(Change, Tree, Saves)> {
         let ends = self.mainlines(session)?.ok_or(Error::MissingChange(commit.id()))?;
-        resolve_references(reader, session, ends, commit)
+        resolve_references(reader, session, ends, commit, Sent::ByLink)
     }
 }
 

@@ -36,6 +36,7 @@ mod long_histories_meet_no_limit;
 mod messages;
 mod mutated_input_gives_errors;
 mod no_wait_lasts_for_ever;
+mod nothing_is_sent_that_both_ends_hold;
 mod other_protocols_are_refused;
 mod put_backs_cost_no_square;
 mod review_costs_no_square;

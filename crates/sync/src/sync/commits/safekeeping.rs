@@ -14,7 +14,7 @@ use larch_history::CommitId;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::exchange::references::references;
+use crate::exchange::references::{Sent, references};
 use crate::exchange::runs;
 use crate::exchange::safekeeping::{Around, merged_commit, to_ask_for};
 use crate::sync::Node;
@@ -170,7 +170,9 @@ impl Node {
             let session = node.replica.session()?;
             let Some(held) = merged_commit(&session, id)? else { return Ok(None) };
             let ends = around.map(|it| it.mainlines(&session)).transpose()?.flatten();
-            let refer = |ends| node.cargo_of(node.put_within_room(references(&session, ends, &held)?)?, None);
+            let refer = |ends| {
+                node.cargo_of(node.put_within_room(references(&session, ends, &held, Sent::ByLink)?)?, None)
+            };
             match ends.map(refer) {
                 Some(Ok(cargo)) => Ok(Some(Ok(Package::of(held, cargo)))),
                 Some(Err(error)) if !error.is_full_disk() => Err(error),
