@@ -17,6 +17,9 @@ Only the last was built. The others were reasoned about.
 A depot that closes a link on purpose is still left at once, so a link now says whether its path failed.
 
 A radio that drops sends no reset. That link goes silent, and the trial of another depot then began the upload again. The member now dials its own depot beside the next, and its own has a quarter of a second's precedence. That is all that a depot which is really lost costs.
+After an outage of the radio, dials are repeated out of step, and another depot could answer up to 2 s sooner. So if nobody has answered for 2 s, the member waits that long for its own.
+
+The first version also went back when nothing was owed. Every morning's end is a cut, so a member that had once failed over would never have returned to its preferred depot.
 
 ## What counts as an upload's progress
 
@@ -44,3 +47,15 @@ A request also gets the usual deadline, so a sender that hangs between two pages
 
 Two proposals were left out. One was to dial a depot's own address even when a `--peer` leads to that depot. The other was to let learned depots stand in for a `--peer` that has never answered.
 Both would take a van round the proxy, tunnel or neighbour that its operator chose, whenever that is down for a moment.
+
+## A rush of members
+
+The logs of 0.4.0's whole fleet, for one host in six, showed three things that had nothing to do with slow depots.
+
+| Seen | Cause | Change |
+|---|---|---|
+| With no fault, depots hung up 1,048 times on 3,125 devices, mostly in the first 10 s. With three depots lost, about 15% of devices had no link at any moment | A limit of 20,000 open files gave links 4,976. As many again were kept for an HTTP server that was not running | Links may have all that an HTTP server has not taken |
+| Each depot saw 5,000 handshakes given up, for 2,600 links | A member dialled a further depot each second while the first was only slow | Devices wait 2 s each time. After three dials the wait doubles, and the others are dropped when a greeting begins |
+| After the loss, the five depots had 49, 15, 30, 25 and 6 of 125 vans | Addresses in `--peer` that had never answered kept their order, in case one was a van | They are shuffled too. A van that answers there only stands in, while the member goes on dialling |
+
+These changes were not measured apart, or at that size.

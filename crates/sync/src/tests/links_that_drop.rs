@@ -50,7 +50,7 @@ impl Path {
     async fn dial(self: Arc<Path>, from: &Replica) -> crate::Result<Link> {
         sleep(HANDSHAKE).await;
         while self.is_dark.load(Relaxed) {
-            sleep(Duration::from_secs(1)).await;
+            sleep(Duration::from_secs(2)).await;
         }
         self.links.fetch_add(1, Relaxed);
         let [(near, near_relay), (far, far_relay)] = [(); 2].map(|()| tokio::io::duplex(1 << 14));
@@ -166,6 +166,43 @@ fn an_upload_goes_on_at_the_depot_that_has_its_pieces() {
             assert!(sent.iter().sum::<u64>() < 1_100_000, "{sent:?}");
         });
     }
+}
+
+#[test]
+fn an_upload_goes_on_at_the_same_depot_after_the_vans_own_radio_was_out() {
+    for tenths in [60, 66, 72, 78, 250] {
+        let fleet = Fleet::with_keys(0);
+        let (depots, van) = (depots_of(&fleet, 4), fleet.van("van-1"));
+        drop(fleet.served);
+        save_a_day(&van, 1);
+        simulate(async {
+            let paths = paths_to(&linked_together(&depots), Fate::Lasts);
+            link_to_any(&running(&van), &paths);
+            for (millis, is_dark) in [(2000, true), (100 * tenths, false)] {
+                sleep(Duration::from_millis(millis)).await;
+                paths.iter().for_each(|path| path.is_dark.store(is_dark, Relaxed));
+            }
+            assert!(holds_within(30, || has(&depots[0], "day 1")).await);
+            let sent = bytes_on(&paths, 0);
+            assert!(sent.iter().sum::<u64>() < 1_100_000, "{tenths}: {sent:?}");
+        });
+    }
+}
+
+#[test]
+fn a_van_with_no_work_in_hand_goes_back_to_its_preferred_depot_after_a_cut() {
+    let fleet = Fleet::with_keys(1);
+    let (depots, van) = (depots_of(&fleet, 3), fleet.van("van-1"));
+    drop(fleet.served);
+    simulate(async {
+        let (paths, node) =
+            (paths_to(&linked_together(&depots), Fate::CutEvery(Duration::from_secs(20))), running(&van));
+        paths[0].is_dark.store(true, Relaxed);
+        link_to_any(&node, &paths);
+        assert!(holds_within(10, || peers_of(&node) == "depot-2").await);
+        paths[0].is_dark.store(false, Relaxed);
+        assert!(holds_within(25, || peers_of(&node) == "depot-1").await);
+    });
 }
 
 #[test]

@@ -55,8 +55,18 @@ pub(super) struct Ended<Address> {
     pub address: Address,
     pub peer: Arc<Peer>,
     pub error: Error,
-    /// Whether the link took any work further.
-    pub has_carried: bool,
+    pub next: Next,
+}
+
+/// Which alternative to dial first when a link has ended.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Next {
+    /// The link was taking work further.
+    SameAtOnce,
+    Same,
+    /// No work is unfinished, so a member that had failed over goes back to its own depot.
+    Preferred,
+    Onward,
 }
 
 impl Node {
@@ -69,7 +79,7 @@ impl Node {
     ) -> Ended<A::Address> {
         let Acting::Van(member) = self.acting() else {
             let Opened { address, peer, link } = opened;
-            return Ended { address, error: self.talk(&peer, link).await, peer, has_carried: false };
+            return Ended { address, error: self.talk(&peer, link).await, peer, next: Next::Onward };
         };
         let (member, alternatives) = (&member, dialling.alternatives);
         let until_there_is_a_choice = || self.until(None, |_| (alternatives.list().len() > 1).then_some(()));
@@ -124,10 +134,8 @@ impl Node {
                 Ok(opened) => opened,
                 Err(error) => {
                     dialling.note_silence(&address, peer.state().conduct.is_silent);
-                    let goes_back = member.goes_back_to(&peer, begun, stay, dialling.home.is_some());
-                    dialling.home = goes_back.then(|| address.clone());
-                    let has_carried = member.milestones(&peer).has_carried(begun);
-                    return Ended { address, peer, error, has_carried };
+                    let next = member.next_after(&peer, begun, stay, dialling.home.is_some());
+                    return Ended { address, peer, error, next };
                 }
             };
             let Some((rival_address, rival, rival_begun, mut rival_talk)) = opened.map(start) else {
@@ -195,20 +203,24 @@ impl Van {
         depot.is_depot() && is_fit && self.owed_by(depot, &self.view()).is_none_or(has_advanced)
     }
 
-    /// Whether to dial `depot` first, now that its link has ended. `has_work_there` if an earlier link had served.
-    fn goes_back_to(&self, depot: &Peer, begun: Milestones, stay: &mut Stay, has_work_there: bool) -> bool {
+    /// `has_work_there` if an earlier link to `depot` had served.
+    fn next_after(&self, depot: &Peer, begun: Milestones, stay: &mut Stay, has_work_there: bool) -> Next {
         let sign = match self.complaint(depot).filter(|_| !self.has_served(depot, begun)) {
             Some(owed) => self.weigh(depot, owed, false, false, &stay.patience),
             None => Sign::Progress,
         };
         stay.patience.note(Instant::now(), sign);
         let is_worth_it = has_work_there || matches!(sign, Sign::Progress | Sign::Busy);
-        let goes_back =
-            depot.is_depot() && depot.caller.was_cut() && is_worth_it && !stay.patience.has_run_out();
-        if !goes_back {
+        if !(depot.is_depot() && depot.caller.was_cut() && is_worth_it) || stay.patience.has_run_out() {
             stay.patience.note(Instant::now(), Sign::Progress);
+            Next::Onward
+        } else if self.owed_by(depot, &self.view()).is_none() && !self.follower().has_steps() {
+            Next::Preferred
+        } else if self.milestones(depot).has_carried(begun) {
+            Next::SameAtOnce
+        } else {
+            Next::Same
         }
-        goes_back
     }
 
     fn complaint(&self, depot: &Peer) -> Option<Owed> {

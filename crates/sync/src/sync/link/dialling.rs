@@ -14,7 +14,7 @@ use larch_net::Link;
 use tokio::time::{Instant, sleep_until};
 
 use crate::sync::Node;
-use crate::sync::link::choosing::{Ended, Stay};
+use crate::sync::link::choosing::{Ended, Next, Stay};
 use crate::sync::link::peer::Peer;
 use crate::sync::link::rests::Rests;
 use crate::{Error, Result};
@@ -31,6 +31,10 @@ const SHORTEST_WAIT: Duration = Duration::from_millis(500);
 const GREET_NEXT_AFTER: Duration = Duration::from_secs(4);
 /// When a radio comes up all dials get through at once, and the preferred one should win.
 const PRECEDENCE: Duration = Duration::from_secs(1);
+/// If nobody answers for this long, the fault was probably at this end.
+const OUTAGE: Duration = Duration::from_secs(2);
+/// The depot where work moved then has time for its dial to be repeated.
+const AFTER_OUTAGE: Duration = Duration::from_millis(2250);
 /// A path that drops large packets would stall the other alternatives too. So a link that stalls is dialled again, with
 /// smaller packets, this many times before the next has its turn.
 const SMALLER_SIZES: u32 = 2;
@@ -119,20 +123,22 @@ impl Node {
         let (mut first_sweep, mut stalls, mut stay) = (alternatives.list(), 0, Stay::new());
         loop {
             let opened = dialling.open_any(first_sweep, None).await;
-            let Ended { address: last, peer, error, has_carried } =
+            let Ended { address: last, peer, error, next } =
                 self.talk_with_best(opened, &mut dialling, &mut stay).await;
             tracing::debug!(%error, "link ended");
             dialling.rests.note(last.clone(), Instant::now(), self.jitter(), &error, None);
             stalls = if peer.caller.has_stalled() && stalls < SMALLER_SIZES { stalls + 1 } else { 0 };
-            if has_carried || peer.since.elapsed() > FIRST_REDIAL {
+            if next == Next::SameAtOnce || peer.since.elapsed() > FIRST_REDIAL {
                 dialling.pause = FIRST_REDIAL;
             }
+            dialling.home = matches!(next, Next::SameAtOnce | Next::Same).then(|| last.clone());
             let onward = alternatives.list().into_iter().skip_while(|address| *address != last);
-            first_sweep = match dialling.home {
-                // It comes first after the pause, which keeps links that fail at once from making a busy loop.
-                Some(_) if !has_carried => Vec::new(),
-                Some(_) => onward.collect(),
-                None => onward.skip(usize::from(stalls == 0)).collect(),
+            first_sweep = match next {
+                Next::SameAtOnce => onward.collect(),
+                _ if stalls > 0 => onward.collect(),
+                // The pause before a whole sweep keeps links that fail at once from making a busy loop.
+                Next::Same | Next::Preferred => Vec::new(),
+                Next::Onward => onward.skip(1).collect(),
             };
         }
     }
@@ -155,7 +161,8 @@ impl<A: Alternatives> Dialling<'_, A> {
         // In the order of preference, which for the first sweep is its own.
         let (mut order, mut stages) = (first_sweep, BTreeMap::<A::Address, Stage>::new());
         let mut swept = BTreeSet::from_iter(alternatives.list().into_iter().filter(|it| !order.contains(it)));
-        let (mut newest, mut dial_at, mut sweep_at, mut has_greeted) = (None, Instant::now(), None, false);
+        let (began, mut has_greeted, mut may_retry_home) = (Instant::now(), false, true);
+        let (mut dial_at, mut sweep_at) = (began, None);
         loop {
             let now = Instant::now();
             if sweep_at.take_if(|at| *at <= now).is_some() {
@@ -165,7 +172,7 @@ impl<A: Alternatives> Dialling<'_, A> {
             // A name's first lookup adds alternatives, while its first address may be keeping us waiting.
             order.extend(Vec::from_iter(alternatives.list().into_iter().filter(|it| !order.contains(it))));
             let greet_at = greeting_allowed_at(&stages).unwrap_or(now);
-            let wake_at = if let Some((address, due)) = self.best_answered(&order, &stages) {
+            let wake_at = if let Some((address, due)) = self.best_answered(&order, &stages, began) {
                 let due = due.max(greet_at);
                 if due <= now
                     && let Some(Stage::Answered(mut link, _)) =
@@ -199,7 +206,6 @@ impl<A: Alternatives> Dialling<'_, A> {
                 let due = dial_at.max(greet_at);
                 if due <= now {
                     dial_at = now + self.head_start(address, &stages);
-                    newest = Some(address.clone());
                     swept.insert(address.clone());
                     stages.insert(address.clone(), Stage::Dialling);
                     let address = address.clone();
@@ -238,8 +244,10 @@ impl<A: Alternatives> Dialling<'_, A> {
             tracing::debug!(%error, "no link was opened");
             alternatives.note(&address, Some(&error));
             stages.remove(&address);
-            if newest.as_ref() == Some(&address) || stages.is_empty() {
-                dial_at = Instant::now();
+            dial_at = Instant::now();
+            let was_cut = link.as_ref().is_some_and(|link| link.caller.was_cut());
+            if was_cut && self.home.as_ref() == Some(&address) && std::mem::take(&mut may_retry_home) {
+                swept.remove(&address);
             }
             self.rests.note(address, Instant::now(), jitter, &error, link);
         }
@@ -289,11 +297,16 @@ impl<A: Alternatives> Dialling<'_, A> {
         &self,
         order: &[A::Address],
         stages: &BTreeMap<A::Address, Stage>,
+        began: Instant,
     ) -> Option<(A::Address, Instant)> {
-        let mut precedence = Duration::ZERO;
+        let (mut precedence, mut awaits_home) = (Duration::ZERO, false);
         order.iter().find_map(|address| match stages.get(address)? {
+            Stage::Answered(_, at) if awaits_home && *at - began >= OUTAGE => {
+                Some((address.clone(), *at + AFTER_OUTAGE))
+            }
             Stage::Answered(_, at) => Some((address.clone(), *at + precedence)),
             Stage::Dialling => {
+                awaits_home |= self.home.as_ref() == Some(address);
                 let longest = PRECEDENCE / if self.silent.contains(address) { 4 } else { 1 };
                 precedence = precedence.max(self.unless_some_are_lost(longest));
                 None
