@@ -152,6 +152,21 @@ fn a_depot_with_a_thin_link_to_its_leader_merges_for_its_vans() {
 }
 
 #[test]
+fn two_lost_depots_keep_no_claim_on_commits_that_a_third_has() {
+    apart(4, 0, async |world| {
+        then(world, 1.0, |it| [it.lay(1, 0, FAST), it.lay(2, 0, FAST)]).await;
+        then(world, 5.0, |it| it.commit_noise(0, "scan".into(), 300_000)).await;
+        let mut wires = Vec::new();
+        for lost in [0, 1] {
+            then(world, 1.0, |it| wires.push(it.lay(3, lost, THIN))).await;
+        }
+        wires.iter().for_each(|wire| wire.cut(Break::Silence));
+        then(world, 9.0, |it| it.lay(3, 2, FAST)).await;
+        assert!(has(world, 3, "scan"));
+    });
+}
+
+#[test]
 fn a_depot_that_is_behind_a_busy_leader_asks_for_few_plans() {
     const MISSED: u64 = 1000;
     apart(2, 0, async |world| {
