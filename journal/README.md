@@ -22,6 +22,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Where a night's links stand idle](where-links-stand-idle.md)
 - [The night of 0.4, and where its 40 seconds go](the-night-of-0.4.md)
 - [The whole fleet, by phase](the-whole-fleet-by-phase.md)
+- [One chain of steps](one-chain-of-steps.md)
 - [Depots share the decoding](sharing-the-decoding.md)
 - [A route that counts a van's disk](a-route-that-counts-the-disk.md)
 - [Ticks for devices, and steps for vans](ticks-and-steps.md)
