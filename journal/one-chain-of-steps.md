@@ -20,7 +20,7 @@ Smaller fleets showed [forks that never healed](bugs/X2159-depots-that-parted-st
 | The furthest, and then the lowest name, as before | Each time that a follower with a lower name drew level, both merged. And a leader did not count its own merge under way, so its followers looked further on |
 | **The furthest, then whoever leads already, then the lowest name** | Of two leaders, exactly one sees the other as ahead. Followers pass on whose lead they go by, so late word from the leader forks nothing |
 
-**A wrong guess.** Our first version still let an overloaded depot give up the lead. In its first run, two of three busy depots called themselves overloaded in the same second.
+**A wrong guess.** Our first version still let an overloaded depot give up the lead. In its first run, two of three busy depots called themselves overloaded within two seconds.
 The lead went to the third, which was off the chain and 2,600 commits behind, and both others then had to leap. Now only a slow depot gives it up.
 
 ## After a fork
@@ -28,7 +28,7 @@ The lead went to the third, which was off the chain and 2,600 commits behind, an
 Only the leader merges. It takes the other side's commits first, and ends a step when it has them all. The others then leap to that step's end.
 A follower keeps a leap once it has found one. Aiming at each new head, it would never have all the commits.
 
-Three depots of one core took 400 commits a second, and one was cut off for 7 s. On 0.4.0 it never came back to the chain. Now it had leapt 14 s after the cut and was level 3 s later, and all 71 of its later mainlines were the leader's.
+Three depots of one core took 400 commits a second, and one was cut off for 7 s. On 0.4.0 it never came back to the chain. Now it had leapt 14 s after the cut ended, and was level 3 s later, and all 71 of its later mainlines were the leader's.
 
 **What this gives up.** [Steps of their own](slow-depots-and-splits.md#rejoining-with-a-day-in-hand) kept the losing side's links full while the leader caught up, which once gained 9 s of 58.
 With 16 vans, 8 depots and a three-way split of 20 s, the worst van took 64.7 s with the leap and 65.0 with the old rule. With a whole day on each side the leap should cost more, and we have not measured that.
@@ -45,16 +45,16 @@ We first let a follower end a step 6 s after its own clock would have. The simul
 It merges all the ticks that it has the commits for, up to the next end. It still tells its own followers of each tick.
 Devices' commits name the ledgers of the ticks that it skips. So it first puts each on its [line of ledgers](the-whole-fleet-at-0-4.md#the-changes), and their recipes store them a little later.
 
-In the run above, the depot that had leapt merged 1,115 commits in 1.6 s, which had been twelve of the leader's ticks.
+In the run above, the depot that had leapt merged 1,115 commits in 1.6 s, which had been eleven of the leader's ticks.
 
 ## The start of a night
 
-A depot began up to 192 fetches from each other depot at once. A fetch passes several queues at both ends, so all ended together. Four in five were also dropped as too slow, and asked for again in another form.
+A depot began up to 192 fetches from each other depot at once. A fetch passes several queues at both ends, so all ended together. Most were also dropped as too slow, and asked for again in another form.
 Now about six run at once on each link, and those that the leader names have six more of their own.
 
 The first step of a rush has 3,000 edits, and is published at once. Each later one has room for three times the last, until the clock ends steps sooner than that.
 
-**We could not show the gain of either on one machine.** Six depots and 24 vans on eight busy cores were short of processor, and followers lagged by 4 to 8 s with and without the limit on fetches.
+**We could not show the gain of either on one machine.** Six depots and 24 vans on eight busy cores were short of processor, and followers got their first tick 3 to 9 s late, with and without the limit on fetches.
 
 ## Faults in a small night
 
