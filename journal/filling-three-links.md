@@ -63,7 +63,44 @@ Both sides are counted in bytes of pieces, and every rate allows for the bytes t
 
 | One radio: the worst van's upload, over its download | 0.4.0 | Now |
 |---|--:|--:|
-| 40 MB at 50 ms | 0.026 | 0.022 |
-| 40 MB at 600 ms, two seeds | 0.041 to 0.044 | 0.036 |
-| 20 MB at 200 ms with 0.5% loss, three seeds | 0.040 to 0.043 | 0.046 to 0.048 |
-| 20 MB at 600 ms with 1% loss, twelve seeds | 0.06 to 0.20 | 0.08 |
+| 40 MB at 50 ms | 0.026 | 0.028 |
+| 40 MB at 600 ms, two seeds | 0.041 to 0.044 | 0.035 to 0.036 |
+| 20 MB at 200 ms with 0.5% loss, three seeds | 0.040 to 0.043 | 0.061 to 0.063 |
+| 20 MB at 600 ms with 1% loss, eight seeds | 0.08 to 0.20 | 0.08 to 0.12 |
+
+### The kernel's TCP broke the first version
+
+It took rates over three round trips, and at least half a second, and passed every simulated night. With real processes on a busy machine, half a second read up to 444 KB/s on a radio of 239.
+BBR was also slow to take back the room that the vans had left. So at 50 ms all four vans on one radio kept their neighbours.
+
+A measure now lasts at least 1.8 s. A depot that has once carried 0.8 of the whole need only keep up 0.6.
+We tried letting that earlier best settle the matter. One inflated reading then seems to have kept a van on three links from its neighbours for 16 s.
+
+These are the MB that each van uploaded, of which 3.4 are its own commit, in single runs
+(`larch-fleet --kernel-links --one-radio --van-links 2 --queue 100 --vans 4 --workload opaque --keys 200000 --edits 20000 --paths PATH`).
+
+| Path | Before | First version | Now |
+|---|---|---|---|
+| 50 ms | 5.0 to 6.0 | 11.0 to 13.2 | 4.5 to 5.7 |
+| 600 ms, 1% loss | 5.9 to 7.7 | 7.0 to 9.5 | 6.8 to 8.7 |
+
+## Real processes
+
+Twelve vans fetch 24 MB from two depots, on a busy machine, in one run of each build. The newer has the first version of the test, and other changes to the depots.
+Each cell is the seconds that the four vans lost from their first piece on, beyond what their bytes need
+(`larch-fleet --vans 12 --depots 2 --van-links 2 --queue 100 --congestion steady --paths 50,200:0.5,600:1 --workload opaque --keys 600000 --edits 12000`).
+
+| Build | 50 ms | 200 ms, 0.5% loss | 600 ms, 1% loss |
+|---|---|---|---|
+| Before | 1.4 to 7.2 | 3.8 to 10.6 | 7.9 to 11.1 |
+| Now | 1.4 to 5.7 | 2.3 to 6.3 | 5.3 to 7.3 |
+
+The highest in the first two columns are the vans with a neighbour at 600 ms.
+
+## What still stands in the way
+
+- **A far van loses about 4 s to two slow starts in a row,** even with no loss and no test. A piece must come from a depot before a link between vans can begin. Warming those links with padding would save about a second, and cost every radio.
+- **It needs about 2 s to open its links,** and its last piece may wait a round trip or two for a lost packet. So a night within 9 s of its bytes leaves the depots about a second for their first step.
+- **A neighbour on another chain of steps is no source.** After a split the two sides lack different commits, so the vans at the border have two links for those steps, whatever the route.
+  A van whose neighbours both took another chain has one link. It could change to their steps, which is not built.
+- **The bytes over one direct delta are not the swarm's.** It fetches 1.004 times the steps' bytes. We did not trace the rest of the 1.06.

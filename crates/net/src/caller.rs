@@ -211,13 +211,6 @@ impl Caller {
         self.0.meter.received.rate_within(span)
     }
 
-    /// About how many bytes have reached this machine, counting those that wait behind a lost packet. Unlike
-    /// [`traffic`](Caller::traffic) it grows evenly, so it gives a rate within a round trip. It counts every packet
-    /// as full, so it is true only of bulk.
-    pub fn arrived(&self) -> u64 {
-        self.0.meter.arrived()
-    }
-
     /// Holds each direction to so many bytes a second, until a call with `None`.
     pub fn limit_rate(&self, bytes_a_second: Option<NonZero<u64>>) {
         self.0.rate_limit.store(bytes_a_second.map_or(0, NonZero::get), Relaxed);

@@ -1,7 +1,6 @@
 //! How a link is doing: its bytes, and its speed against the best that it has lately kept up.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -60,11 +59,6 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn arrived(&self) -> u64 {
-        let counted = self.probe.get().map(|probe| probe.arrived.load(Relaxed)).filter(|&count| count > 0);
-        counted.unwrap_or_else(|| self.received.total())
-    }
-
     pub fn signs(&self) -> Signs {
         let Traffic { sent: written, received } = self.traffic();
         let Some(info) = self.probe.get().and_then(|probe| probe.info()) else {

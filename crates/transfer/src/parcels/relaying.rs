@@ -28,8 +28,6 @@ const PAUSE: f64 = HEARING / 2.0;
 const LONG_DOWNLOAD: (u64, u8) = (2000 * PIECE as u64, 3);
 /// After the last, the depot sends so many times its bytes before the next, and more after each further one.
 const RESPITE: f64 = 100.0;
-/// One radio never passes its own rate. A depot that does by this much shows that something else had slowed the trial.
-const OUTRUNS: f64 = 1.3;
 /// Links that add speed are tested again this seldom, since they stand idle meanwhile.
 const TERM: Duration = Duration::from_secs(600);
 
@@ -41,6 +39,8 @@ pub struct Reading {
     pub from_vans: u64,
     /// The bytes that are known to be still to come.
     pub missing: u64,
+    /// The longest round trip to a van.
+    pub furthest_van: Duration,
 }
 
 /// That vans added no speed, and for how long that stands.
@@ -128,14 +128,19 @@ impl Relaying {
             Phase::HeadStart => {
                 self.trial.add(span, round_trip);
                 if self.trial.all.seconds >= (HEAD_START.0 * round_trip).max(HEAD_START.1) {
+                    self.trial.end_head_start();
                     self.phase = Phase::Together;
                 }
             }
             Phase::Together => {
                 self.trial.add(span, round_trip);
-                match self.trial.finding(round_trip) {
+                match self.trial.finding(round_trip.max(now.furthest_van.as_secs_f64())) {
                     Finding::TooSoon => {}
-                    Finding::Doubt => self.phase = Phase::Alone,
+                    Finding::Doubt => {
+                        tracing::debug!("{}; other vans are left out", self.trial);
+                        self.phase = Phase::Alone;
+                    }
+                    Finding::Void => self.begin_trial(),
                     Finding::Gain => self.clear(now.at),
                 }
             }
@@ -143,10 +148,9 @@ impl Relaying {
             Phase::Alone if span.from_vans > 0.0 => self.trial.add(span, round_trip),
             Phase::Alone if !self.trial.is_kept_up_by(self.alone, round_trip) => {
                 // A stall may have hidden the depot's rate, and TCP is slow to take up the room that others have left.
-                if self.trial.has_displaced(self.alone) && self.trial.grace < 4.0 * HEARING {
-                    self.try_vans((2.0 * self.trial.grace).max(HEARING / 2.0));
-                } else {
-                    self.clear(now.at);
+                match self.trial.repeated().filter(|_| self.trial.has_displaced(self.alone)) {
+                    Some(trial) => (self.phase, self.trial) = (Phase::Together, trial),
+                    None => self.clear(now.at),
                 }
             }
             Phase::Alone if self.alone.from_depot >= PAUSE * self.backoff() => {
@@ -156,9 +160,9 @@ impl Relaying {
             }
             Phase::Alone => {}
             Phase::Cleared { until } if now.at < until => {}
-            Phase::Cleared { .. } => self.try_vans(0.0),
+            Phase::Cleared { .. } => self.begin_trial(),
             Phase::Settled { respite } if respite < span.from_depot || owes_trials || self.is_outrun() => {
-                self.try_vans(0.0)
+                self.begin_trial()
             }
             Phase::Settled { respite } => {
                 self.phase = Phase::Settled { respite: respite - span.from_depot };
@@ -170,8 +174,7 @@ impl Relaying {
     }
 
     fn is_outrun(&self) -> bool {
-        self.alone.from_depot >= PAUSE
-            && self.trial.whole_rate().is_some_and(|rate| self.alone.depots_rate() > OUTRUNS * rate)
+        self.alone.from_depot >= PAUSE && self.trial.is_outrun_by(self.alone.depots_rate())
     }
 
     fn backoff(&self) -> f64 {
@@ -179,11 +182,11 @@ impl Relaying {
     }
 
     fn clear(&mut self, now: Instant) {
-        tracing::debug!("other vans add speed");
+        tracing::debug!("{}; other vans add speed", self.trial);
         (self.phase, self.failures) = (Phase::Cleared { until: now + TERM }, 0);
     }
 
-    fn try_vans(&mut self, grace: f64) {
-        (self.phase, self.trial) = (Phase::Together, Trial::with_no_head_start(grace));
+    fn begin_trial(&mut self) {
+        (self.phase, self.trial) = (Phase::HeadStart, Trial::default());
     }
 }

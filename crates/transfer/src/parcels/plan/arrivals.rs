@@ -175,12 +175,13 @@ impl Plan {
         }
         let (from_depot, from_vans, missing) =
             (self.from_depots, self.relayed, (self.missing() * PIECE) as u64);
+        let vans = self.peers.iter().filter(|(_, peer)| peer.is_van());
+        let furthest_van = vans.clone().map(|(_, van)| van.caller.round_trip()).max().unwrap_or_default();
         let was_on = self.relaying.is_on();
         self.relaying.observe(
-            Reading { at: Instant::now(), from_depot, from_vans, missing },
+            Reading { at: Instant::now(), from_depot, from_vans, missing, furthest_van },
             peer.caller.round_trip(),
         );
-        let vans = self.peers.iter().filter(|(_, peer)| peer.is_van());
         match (was_on, self.relaying.is_on()) {
             (true, false) => vans.for_each(|(_, van)| van.caller.withdraw_calls(PIECES)),
             (false, true) => {
