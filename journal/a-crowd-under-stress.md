@@ -67,3 +67,14 @@ Now only commits of 100 edits or more count, whether they wait or have just merg
 
 **The strong codec ran for each device.** It was 46% of a depot's profile in a night of 400 devices, and half of that was level 19 on conflicts.
 It spares one device some tens of milliseconds on its link, and costs everybody behind it as much. So a device that has queued for half a second gets the fast codec.
+
+Neither rule has been measured by itself. In one pair of nights of 300 devices, the median device's download fell from 49.6 to 41.6 KB. The depot's processor time was 8.4 s before and 11.4 s after, but the machine's load was 250 and 330, and the second build had other changes. So that pair shows no gain in time, and only a night at full size can.
+
+## What stands in the way
+
+- **A starved follower stays about 6 s behind.** With three of four depots allowed a twentieth of the time, at 60 commits a second, two of them shed devices, and waits levelled off at 13 to 18 s at the 99th percentile. A depot stops shedding as soon as its lag is under 6 s, so this rule alone cannot give 5 s. A lower limit might move devices among equally busy depots, and was not tried.
+- **Shedding has not been shown to shorten waits.** In the one pair of runs that both ended, with three followers on one shared core, the 99th percentile was 37 s with it and 15 s without. The first run's followers had far longer gaps between ticks before any device had moved, so the two did not get the same processor.
+- **A device tries depots in turn,** and waits twice as long after each that is no better. If seven of eight lag, it may need a minute to find the eighth. That is from reading.
+- **A minority of quick depots takes no devices from queues.** If most depots keep their devices waiting but stay level in ticks, they say only that they are busy. That is from reading too.
+- **Commits that wait for a lost ledger are read again** whenever the inbox is sorted or viewed. That was about 15% of a depot's profile after the change above.
+- **A slice reads every leaf that changed,** in both versions. When the day touches 14% of the keys, that is nearly the device's whole area.
