@@ -48,6 +48,33 @@ A request also gets the usual deadline, so a sender that hangs between two pages
 Two proposals were left out. One was to dial a depot's own address even when a `--peer` leads to that depot. The other was to let learned depots stand in for a `--peer` that has never answered.
 Both would take a van round the proxy, tunnel or neighbour that its operator chose, whenever that is down for a moment.
 
+## Results
+
+These are real processes on a busy machine, with links of 2 Mbit/s. No rule was switched off by itself, but each of the first four rows depends on one.
+
+| Case | Rule | 0.4.0 | Now |
+|---|---|--:|--:|
+| An upload, cut every 200 KB, with four depots: bytes over those of an uncut one | Going back | 4.0 | 1.05 to 1.06 |
+| A download, likewise. With one depot it took 11, 9 and 9 s | Going back | Over 330 s | 16, 9 and 9 s |
+| 7,000 small commits, cut every 200 KB | Pages | None in 61 links | All in 13 links |
+| Delivery through a neighbour, while each link to the depot stalls | The wait passes on | Over 130 s | 44 s |
+| The worst of four vans on four depots, with links cut about every 4 s | All | 38.7, 36.5 and 38.6 s | 15.0, 19.3 and 16.8 s |
+
+The last row alternated with the build just before this work, and not with 0.4.0:
+
+```sh
+larch-fleet --vans 4 --depots 4 --van-links 0 --workload opaque --keys 40000 --edits 3000 --round-trip 100 --cut-every 4 --cut-for 1
+```
+
+In simulated time, a member whose first three depots go silent is with the fourth within 7 s if it was waiting, and within 12 s if it was idle. For that an idle device now pings about ten times a minute, for two minutes after any news.
+
+## What still stands in the way
+
+- The 7,000 commits took 2.5 MB, or 365 bytes each. We did not trace it, but a cut loses the offers and the runs that are under way.
+- A wait's question still lists every unmerged commit. It waits until they have been taken, so it grows only with work that is held.
+- Depots offer each other their whole inboxes in one message.
+- A device whose links to depots stall does not turn to a van.
+
 ## A rush of members
 
 The logs of 0.4.0's whole fleet, for one host in six, showed three things that had nothing to do with slow depots.
