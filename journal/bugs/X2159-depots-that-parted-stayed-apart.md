@@ -8,4 +8,5 @@
 
 **Fix.** Only the leader chooses. It takes the others' commits first, and they leap to it. A follower replays the steps of one depot only, and a tie for the lead goes to the depot that has it. See [one chain of steps](../one-chain-of-steps.md).
 
-**Test.** `busy_depots_keep_to_one_chain`, and the tests in `depot/leader.rs`.
+**Test.** `busy_depots_keep_to_one_chain`, and the tests in `depot/leader.rs`. On the old code the simulated depots do find one chain, since a merge there takes as long at any size.
+The test then fails because they end their steps apart.

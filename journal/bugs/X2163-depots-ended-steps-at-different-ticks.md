@@ -9,4 +9,4 @@
 **Fix.** The leader names each end before it encodes, and a follower that needs an end asks for one. A follower ends a step itself only if it is off the leader's chain, or has had no word for 20 s.
 The same test then had 12 ends, all common.
 
-**Test.** `busy_depots_keep_to_one_chain`, with a leader that encodes slowly.
+**Test.** `busy_depots_keep_to_one_chain`. On the old code its depots end their steps apart after a cut.

@@ -160,8 +160,9 @@ fn two_lost_depots_keep_no_claim_on_commits_that_a_third_has() {
         for lost in [0, 1] {
             then(world, 1.0, |it| wires.push(it.lay(3, lost, THIN))).await;
         }
-        wires.iter().for_each(|wire| wire.cut(Break::Silence));
-        then(world, 9.0, |it| it.lay(3, 2, FAST)).await;
+        // By the end of this the fetch has gone to the second, which is silent too.
+        then(world, 6.0, |_| wires.iter().for_each(|wire| wire.cut(Break::Silence))).await;
+        then(world, 3.0, |it| it.lay(3, 2, FAST)).await;
         assert!(has(world, 3, "scan"));
     });
 }
