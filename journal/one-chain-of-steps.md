@@ -40,6 +40,9 @@ The leader names an end as a count of commits. It names the last merge that it h
 
 We first let a follower end a step 6 s after its own clock would have. The simulator showed that a depot which has leapt has another clock than its leader's, since steps grow with the time that a depot has been busy. It now waits a flat 20 s.
 
+We also took counts to grow with every merge. A commit that had been written off adds nothing when it merges after all, and the leader then named one end for ever, without yielding.
+`depots_agree_after_one_wrote_off_what_the_other_has` hung on that. Such a tick is now published at once.
+
 ## A follower that is behind
 
 It merges all the ticks that it has the commits for, up to the next end. It still tells its own followers of each tick.
@@ -55,6 +58,18 @@ Now about six run at once on each link, and those that the leader names have six
 The first step of a rush has 3,000 edits, and is published at once. Each later one has room for three times the last, until the clock ends steps sooner than that.
 
 **We could not show the gain of either on one machine.** Six depots and 24 vans on eight busy cores were short of processor, and followers got their first tick 3 to 9 s late, with and without the limit on fetches.
+
+## The drought, which we left
+
+With one depot and 8 million edits, [links run dry](the-night-of-0.4.md#where-the-links-stand-idle) while the first large step is made. We guessed that vans look slow while their links start, so that the depot counts on time that it lacks.
+We tried holding a swamped depot's steps to three times the last, each begun as soon as its commits were there.
+
+| 4 million edits on 32 idle cores. The bytes need 91 s | The worst van in three alternating runs, s | Steps |
+|---|---|---|
+| As it is | 108.0, 107.8, 109.0 | 6 |
+| Three times the last | 113.2, 109.3, 110.2 | 6 to 8 |
+
+It gained nothing, and was not kept. That night has no drought to cure: it loses its time in the first 12 to 16 s, while the vans' links speed up. The whole 8 million were not run again.
 
 ## Faults in a small night
 

@@ -155,7 +155,10 @@ fn a_depot_with_a_thin_link_to_its_leader_merges_for_its_vans() {
 fn two_lost_depots_keep_no_claim_on_commits_that_a_third_has() {
     apart(4, 0, async |world| {
         then(world, 1.0, |it| [it.lay(1, 0, FAST), it.lay(2, 0, FAST)]).await;
-        then(world, 5.0, |it| it.commit_noise(0, "scan".into(), 300_000)).await;
+        // Small commits, since the pieces of a large one can come from any peer that has them.
+        for number in 0..100 {
+            then(world, 0.1, |it| it.commit_noise(0, format!("scan/{number}"), 3000)).await;
+        }
         let mut wires = Vec::new();
         for lost in [0, 1] {
             then(world, 1.0, |it| wires.push(it.lay(3, lost, THIN))).await;
@@ -163,7 +166,7 @@ fn two_lost_depots_keep_no_claim_on_commits_that_a_third_has() {
         // By the end of this the fetch has gone to the second, which is silent too.
         then(world, 6.0, |_| wires.iter().for_each(|wire| wire.cut(Break::Silence))).await;
         then(world, 3.0, |it| it.lay(3, 2, FAST)).await;
-        assert!(has(world, 3, "scan"));
+        assert!(has(world, 3, "scan/99"));
     });
 }
 

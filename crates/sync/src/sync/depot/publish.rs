@@ -53,7 +53,9 @@ impl Depot {
             }
             let end = self.ends_to_come(&view, source.as_ref()).first().copied();
             let is_all_ticks = view.ticking_since.is_some_and(|since| since <= view.published_commits());
-            if !is_all_ticks || is_apart || end.is_some_and(|end| end <= view.commits) {
+            // A commit that had been written off adds nothing to the count when it merges, so no end could name it.
+            let has_grown = view.commits > view.published_commits();
+            if !is_all_ticks || !has_grown || is_apart || end.is_some_and(|end| end <= view.commits) {
                 return end.unwrap_or(u64::MAX).min(view.commits);
             }
             let due = match source {
