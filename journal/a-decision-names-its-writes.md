@@ -43,6 +43,9 @@ Of 800 fresh stories, one failed: [R2202](bugs/R2202-a-disputed-split-offers-a-r
 
 A plain `reject` is refused in 46% of tries, up from 23%, since it no longer takes values. Stories with `undo`, merging by field, a device or a restore found a pick that overwrote a kept save, which is fixed, and [R2201](bugs/R2201-by-field-a-rejected-creation-returns-as-a-side.md).
 
+A later run of 4,000 fresh stories failed 10. Three were [R2512](bugs/R2512-a-refill-over-a-reverted-wipe-passed-review.md). In the other seven a crew deleted a piece while the office reverted its split, and the piece became a side against that deletion.
+That conflict is [documented](../docs/reference/splits-and-joins.md), since the land would otherwise return with no word. The judge took the side for a reverted value in mainline, and now allows just that side.
+
 `review/` went from 4,018 lines to 3,610. The selection that `reject` and `revert` share adds about 440 elsewhere, so the whole is no shorter.
 
 ## Costs

@@ -341,6 +341,19 @@ fn bundles_carry_attachments_receipts_and_purges() {
 }
 
 #[test]
+fn a_depots_own_bundle_is_no_second_copy() {
+    let fleet = Fleet::with_keys(1);
+    let _second = fleet.join("depot-2", Role::Depot);
+    attach(&fleet.depot, "photo", 1);
+    let mut bundle = Vec::new();
+    fleet.depot.write_bundle(&Scope::Commits, &mut bundle).unwrap();
+    assert!(bundle.len() > PHOTO);
+    bundle.push(0);
+    fleet.depot.apply_bundle(&bundle[..]).unwrap_err();
+    assert_eq!([status(&fleet.depot).on_one_depot.count, status(&fleet.depot).kept.count], [1, 0]);
+}
+
+#[test]
 fn the_cache_keeps_to_its_limit_and_gives_way_to_saves() {
     let (fleet, disk) = (Fleet::with_keys(1), MemoryDisk::new());
     let attach =

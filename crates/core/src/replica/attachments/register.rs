@@ -260,7 +260,8 @@ impl Register<'_> {
         if source == Source::Fetched && self.replica.duties().keeps_history {
             self.summary.placed_among.extend(&self.depots);
         }
-        new.depots.extend(also_at);
+        // A depot may apply a bundle of its own, which is no second copy.
+        new.depots.extend(also_at.filter(|it| *it != self.replica.key()));
         self.set(id, old, Some(new));
         if DAMAGED_ATTACHMENTS.has(&self.session, &id)? {
             DAMAGED_ATTACHMENTS.remove(&mut self.batch, &id);

@@ -1,4 +1,4 @@
-# R2510. Two rejections that were made apart uncovered a wipe, and nothing said so
+# R2515. Two rejections that were made apart uncovered a wipe, and nothing said so
 
 **Found by** an independent test, once. It now repeats at will.
 

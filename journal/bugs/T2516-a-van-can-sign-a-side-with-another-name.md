@@ -1,4 +1,4 @@
-# T2511. A van can put another member's name on a side
+# T2516. A van can put another member's name on a side
 
 **Found by** reading the documented limits. It is open, and narrower than they said.
 
