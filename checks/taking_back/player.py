@@ -269,7 +269,8 @@ class Player:
             for it in self.ids
             if self.crew[it] == self.crew[first] and any(c.id == self.ids[it] for c in sent)
         ]
-        meant = {w.save: w.meant for w in writes if w.commit == first}
+        # An undo's commit may change nothing that its crew can see.
+        meant = {w.save: w.meant for w in writes if w.commit == first} or {0: True}
         slips = [list(some) for is_meant, some in groupby(meant, meant.get) if not is_meant]
         span = slips[a % len(slips)] if slips and b % 3 else [*meant][a % len(meant) :][: 1 + b % 2]
         if verb == "plain" and held[first] == "member":  # That is documented to mean all the saves.
