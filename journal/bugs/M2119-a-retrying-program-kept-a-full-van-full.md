@@ -7,6 +7,8 @@
 **Cause.** While any job had borrowed the reserve, every thread of the process could write into that room.
 
 **Fix.** A small job borrows for its own thread. Any other thread may write only if the disk has room beside what was borrowed. A second process is not yet held to that.
-The van then recovered in every run, but often only after 19 s more, since each borrowing used up one of its rationed tries. Only a futile one now does.
+A borrowing that frees room also no longer uses up one of the van's rationed tries.
+
+**Still open.** The reserve survived in each of seven runs, and the van could always save again. But in three of them it was still full 20 s after the program had stopped, which the finder's script counts as the bug. That wait is not traced.
 
 **Test.** `room_that_one_thread_has_borrowed_is_of_no_use_to_another` in the store, and `although_a_program_on_a_served_van_keeps_retrying_its_saves`.
