@@ -29,7 +29,7 @@ Each guess was right for ordinary conflicts, and wrong for a lot that had been d
 - The conflict's base has, and every change that ended that lot is still a side. So the other sides had seen none of them.
 - An absent side has no more commits than the changes that freed the key.
 
-The price is that a van leaves more conflicts over lots with no outline to a depot.
+The price is that a van leaves more conflicts over lots with no outline to a depot. One guess stays for those: an unknown record against the change that freed its key counts as an edit of the old lot. Refusing that would refuse every edit against a split.
 
 ## Taking a change back
 
