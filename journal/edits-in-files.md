@@ -10,7 +10,7 @@ Seven bugs had that cause, from [F2058](bugs/F2058-a-checked-in-split-took-half-
 | Option | Result |
 |---|---|
 | Make a real commit on that old version | Not built. A commit names its mainline's ledger, which a van drops and another replica never had. One file's rows can be of several versions. So a second path would be needed for the usual old file |
-| Commit every edit by field, in either order | Not built. Two crews' check-ins would then merge in a fleet that has chosen conflicts |
+| Commit every edit by field, in either order | [Added later](#every-edit-is-by-field). By itself it says nothing of work that the branch has already |
 | **Merge on the branch in one function, and commit what values cannot say** | Chosen. `FileEdit::meet` serves imports and check-ins |
 
 | What the edit meets | What is saved |
@@ -25,8 +25,17 @@ A corrected outline in the file still merges with another crew's edit of a field
 **What stays.** If other work changes a key and then writes the file's old value again, the edit replaces that value, where a commit would conflict. A van may get both writes in one step, which then shows nothing.
 Only a commit on the old version would find that. [A script](../checks/open_bugs/a-file-replaces-a-value-that-was-saved-again.py) shows it.
 
-In a fleet that merges whole values, [the order still matters](../checks/open_bugs/a-revert-meets-a-files-edit-by-the-order-of-syncs.py) if the file showed work that is then reverted. An edit that is saved before the revert arrives is a later write of the whole record, and keeps that work.
-Committing every edit by field would mend that.
+## Every edit is by field
+
+At first only an edit that met other work was committed by field. So in a fleet that merges whole values, an edit that was saved before a revert arrived kept the reverted work, and one that was saved after did not. That was 2 of 600 random stories.
+
+| Option | Result |
+|---|---|
+| Make a conflict if the revert arrives first | Not built. A van cannot tell which keys a revert wrote, and it would spoil the order that ends well |
+| Commit every edit of a file's fields at once, by field | Built, and dropped. `larch commit -m` after an import then had nothing to commit |
+| **Note that the branch's saves are a file's, so that their commit merges by field** | Chosen. Two crews' files then merge in such a fleet, as they did already if one crew synced first |
+
+Such saves share no commit with others. So a `put` just before or after them costs one more commit.
 
 ## Wrong guesses
 

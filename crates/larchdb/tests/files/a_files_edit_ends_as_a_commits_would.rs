@@ -279,3 +279,44 @@ fn a_row_with_fewer_columns_disputes_only_unseen_work_on_those() {
         assert!(state.values().count() == sides && state.holds(&Some(unsent.into())), "{state:?}");
     }
 }
+
+#[test]
+fn an_edit_keeps_no_reverted_work_that_its_file_showed() {
+    for (way, syncs_first) in itertools::iproduct!([Way::Checkin, Way::Import], [true, false]) {
+        let fleet = fleet_with(["a", "b", "c", "d"]);
+        sets_every_lot("Ines", "Slip")(&home(&fleet.depot));
+        let van = fleet.van("van-1");
+        let (work, exported) = (Work::of(&van, &Extent::default()), export(&van, None));
+        revert_the_slip(&fleet);
+        syncs_first.then(|| fleet.sync(&van));
+        if way == Way::Checkin {
+            work.set("a", "use", "farm").checkin();
+        } else {
+            let file = read(&van, &exported.replacen("wood", "farm", 1), "lot");
+            home(&van).import_file(file, false, || Ok(())).unwrap();
+        }
+        fleet.sync(&van);
+        assert_eq!(
+            state_of_a(&fleet),
+            State::Settled(Some(lot("a", "Ines", "farm").into())),
+            "{way:?} {syncs_first}"
+        );
+    }
+}
+
+#[test]
+fn but_a_put_beside_a_check_in_is_still_of_the_whole_record() {
+    for put_is_first in [true, false] {
+        let fleet = fleet_with(["a", "b"]);
+        let van = fleet.van("van-1");
+        let work = Work::of(&van, &Extent::default());
+        let put = || home(&van).put("a", lot("a", "Omar", "wood")).unwrap();
+        put_is_first.then(put);
+        work.set("b", "use", "farm").checkin();
+        (!put_is_first).then(put);
+        Work::of(&fleet.depot, &Extent::default()).set("a", "use", "pond").set("b", "owner", "Wen").checkin();
+        fleet.sync(&van);
+        assert!(state_of_a(&fleet).is_conflict());
+        assert_eq!(text(&main_of(&fleet.depot), "b"), Some(lot("b", "Wen", "farm")));
+    }
+}
