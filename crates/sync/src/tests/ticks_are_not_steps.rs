@@ -156,3 +156,29 @@ fn ticks_are_published_after_a_restart_and_are_then_dropped() {
     assert_eq!(steps(&depot).len(), 4);
     assert_eq!(retained(), [1, 21, 22, 42]);
 }
+
+#[test]
+fn a_tick_that_only_brings_back_a_commit_that_was_written_off_is_published() {
+    let fleet = Fleet::with_keys(3);
+    let (lost, survivor, hasty) =
+        (fleet.van("van-1"), fleet.van("van-2"), fleet.join("depot-2", Role::Depot));
+    home(&lost).put(key(1), "lost").unwrap();
+    fleet.sync(&lost);
+    fleet.sync(&survivor);
+    home(&survivor).put(key(2), "built on it").unwrap();
+    let served = serve(&hasty, &[]);
+    survivor.sync(&served.address).unwrap();
+    let Fleet { depot, served: first, dir: _dir } = fleet;
+    drop((served, first));
+    hasty.write_off(&hasty.status().unwrap().waiting[0].needs).unwrap();
+    simulate(async {
+        let (node, before) = (running(&hasty), commits(&hasty));
+        sleep(Duration::from_secs(5)).await;
+        // So that the depot is not idle, and its next merge is a tick.
+        commit_edit(&home(&hasty), Edit::put(key(0), "just now"));
+        until("the depot merged its own commit", || commits(&hasty) > before).await;
+        link(&running(&depot), &node);
+        let has_it = || text(&hasty.snapshot("main").unwrap(), &key(1)).is_some_and(|it| it == "lost");
+        until("the depots had the commit", || has_it() && is_level(&depot, &hasty)).await;
+    });
+}
