@@ -41,7 +41,7 @@ The leader names an end as a count of commits. It names the last merge that it h
 We first let a follower end a step 6 s after its own clock would have. The simulator showed that a depot which has leapt has another clock than its leader's, since steps grow with the time that a depot has been busy. It now waits a flat 20 s.
 
 We also took counts to grow with every merge. A commit that had been written off adds nothing when it merges after all, and the leader then named one end for ever, without yielding.
-`depots_agree_after_one_wrote_off_what_the_other_has` hung on that. Such a tick is now published at once.
+`depots_agree_after_one_wrote_off_what_the_other_has` hung on that. Such a tick is now published at once, which `a_tick_that_only_brings_back_a_commit_that_was_written_off_is_published` holds.
 
 ## A follower that is behind
 

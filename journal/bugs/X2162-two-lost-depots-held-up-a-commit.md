@@ -9,4 +9,4 @@
 **Fix.** A depot that is passed over keeps no claim against a sound peer, and takes none from it. The bar on a third source now holds only for sources that are merely slow.
 A depot also pings the others while it is fetching, and not only while commits wait to merge. The same test then took 6.6 to 6.7 s, in four tries.
 
-**Test.** `two_lost_depots_keep_no_claim_on_commits_that_a_third_has`.
+**Test.** `two_lost_depots_keep_no_claim_on_commits_that_a_third_has`. It does not yet fail on the old rule, so only the test with real processes has shown the difference.
