@@ -23,6 +23,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [The night of 0.4, and where its 40 seconds go](the-night-of-0.4.md)
 - [The whole fleet, by phase](the-whole-fleet-by-phase.md)
 - [One chain of steps](one-chain-of-steps.md)
+- [The checks that changed with the speed work](checks-changed-with-the-speed-work.md)
 - [Depots share the decoding](sharing-the-decoding.md)
 - [A route that counts a van's disk](a-route-that-counts-the-disk.md)
 - [Ticks for devices, and steps for vans](ticks-and-steps.md)

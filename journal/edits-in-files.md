@@ -10,7 +10,7 @@ Seven bugs had that cause, from [F2058](bugs/F2058-a-checked-in-split-took-half-
 | Option | Result |
 |---|---|
 | Make a real commit on that old version | Not built. A commit names its mainline's ledger, which a van drops and another replica never had. One file's rows can be of several versions. So a second path would be needed for the usual old file |
-| Commit every edit by field, in either order | [Added later](#every-edit-is-by-field). By itself it says nothing of work that the branch has already |
+| Commit every edit by field, in either order | [Built later, and undone](#every-edit-by-field) |
 | **Merge on the branch in one function, and commit what values cannot say** | Chosen. `FileEdit::meet` serves imports and check-ins |
 
 | What the edit meets | What is saved |
@@ -25,17 +25,17 @@ A corrected outline in the file still merges with another crew's edit of a field
 **What stays.** If other work changes a key and then writes the file's old value again, the edit replaces that value, where a commit would conflict. A van may get both writes in one step, which then shows nothing.
 Only a commit on the old version would find that. [A script](../checks/open_bugs/a-file-replaces-a-value-that-was-saved-again.py) shows it.
 
-## Every edit is by field
+## Every edit by field
 
-At first only an edit that met other work was committed by field. So in a fleet that merges whole values, an edit that was saved before a revert arrived kept the reverted work, and one that was saved after did not. That was 2 of 600 random stories.
+Only an edit that meets other work is committed by field. So in a fleet that merges whole values, an edit that is saved before a revert arrives keeps the reverted work, and one that is saved after does not. That was 2 of 600 random stories.
 
 | Option | Result |
 |---|---|
 | Make a conflict if the revert arrives first | Not built. A van cannot tell which keys a revert wrote, and it would spoil the order that ends well |
 | Commit every edit of a file's fields at once, by field | Built, and dropped. `larch commit -m` after an import then had nothing to commit |
-| **Note that the branch's saves are a file's, so that their commit merges by field** | Chosen. Two crews' files then merge in such a fleet, as they did already if one crew synced first |
+| Note that the branch's saves are a file's, so that their commit merges by field | Built as 73bedfcd, and undone. Two crews' files then merged in such a fleet |
 
-Such saves share no commit with others. So a `put` just before or after them costs one more commit.
+A second reader found that the last breaks a promise. A fleet leaves merging by field off when a record's fields must be checked together, and it would have got records that nobody had checked, every night. The bug needs a revert, so it is the lesser harm.
 
 ## Wrong guesses
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only an edit that met other work was committed by field.
 
-**Fix.** [Every edit of a file's fields is](../edits-in-files.md#every-edit-is-by-field).
+**Open.** [Committing every edit by field](../edits-in-files.md#every-edit-by-field) mended it, and was undone.
 
-**Test.** `an_edit_keeps_no_reverted_work_that_its_file_showed`, in `crates/larchdb/tests/files/a_files_edit_ends_as_a_commits_would.rs`.
+**Test.** [A script](../../checks/open_bugs/a-revert-meets-a-files-edit-by-the-order-of-syncs.py) that is expected to fail.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use larchdb::{Bytes, CommitId, MainlineId, Origin};
 
-use crate::oracle::{Commits, Deed, Grain, Intent, Sight, Stint};
+use crate::oracle::{Commits, Deed, Intent, Sight, Stint};
 use crate::{Sides, Value};
 
 pub const KEYS: [&str; 2] = ["j", "k"];
@@ -42,10 +42,6 @@ pub struct Notebook {
     pub imports_fields: bool,
     /// So does the commit of that step's edits which other work had made too.
     pub agreeing: Option<CommitId>,
-    /// How the saves will merge, if they are a table's edits of records.
-    pub grain_of_saves: Option<Grain>,
-    /// The same for the last step's errand.
-    pub grain_of_errand: Option<Grain>,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
@@ -125,8 +121,6 @@ impl Notebook {
             committed: Vec::new(),
             cancelling: None,
             imports_fields: false,
-            grain_of_saves: None,
-            grain_of_errand: None,
             agreeing: None,
             stint: Stint::default(),
             is_copied: false,

@@ -69,7 +69,6 @@ impl Witness {
         let errand = std::mem::take(&mut notebook.errand);
         let (imports_fields, agreeing) =
             (std::mem::take(&mut notebook.imports_fields), notebook.agreeing.take());
-        let grain_of_errand = notebook.grain_of_errand.take();
         let is_as_left = || {
             let detail = || format!("{name} shows {}, but was left at {}", show(&found), show(&expected));
             Fault::WrongView.unless(found == expected, detail)
@@ -124,7 +123,7 @@ impl Witness {
         let carriers =
             carriers.filter(|id| cancelling.as_ref().is_none_or(|(other, _)| other != id)).collect_vec();
         let sealing = carriers.first().filter(|id| committed.iter().all(|(other, _)| other != *id));
-        let (saves, grain_of_saves) = (notebook.seal(sealing.copied()), notebook.grain_of_saves.take());
+        let saves = notebook.seal(sealing.copied());
         let only_sealed = origin.mainline == notebook.origin.mainline
             && sight.pending == notebook.sight.pending.iter().chain(&made).copied().collect();
         if only_sealed
@@ -160,14 +159,7 @@ impl Witness {
             let (made_on, sight) =
                 start.map_or((notebook.origin.mainline, &notebook.sight), |it| (it.mainline, &it.sight));
             let is_by_field = agreeing == Some(commit) || imports_fields && carriers.last() == Some(&commit);
-            let of_a_table = grain_of_errand
-                .filter(|_| carriers.last() == Some(&commit))
-                .or(grain_of_saves.filter(|_| sealing == Some(&commit)));
-            let grain = if is_by_field || grain == Grain::Fields {
-                Grain::Fields
-            } else {
-                of_a_table.unwrap_or(grain)
-            };
+            let grain = if is_by_field { Grain::Fields } else { grain };
             let occasion = Occasion { commit, author: replica.name(), sight, grain };
             for deed in deeds {
                 let mainline = self.mainlines.get(&made_on);

@@ -91,13 +91,8 @@ impl FileEdit<'_> {
         }
         let by_field = !(self.is_whole || is_overtaken && self.is_of_other_land(state, changes)?);
         let Merged { value, clashes } = merge(base, edited, current, by_field);
-        if clashes || state.is_conflict() {
+        if !is_overtaken || clashes || state.is_conflict() {
             return Ok(Meeting { value, clashes, effect: Effect::Replaces });
-        } else if !is_overtaken {
-            // Work that has yet to come here must meet it by field too, or the order of syncs would matter.
-            let edits_fields = by_field && base.and(edited).is_some() && value.as_ref() != current;
-            let effect = if edits_fields { Effect::ReplacesFields } else { Effect::Replaces };
-            return Ok(Meeting { value, clashes, effect });
         }
         let unedited = match self.may_be_repeat {
             true => current.cloned(),

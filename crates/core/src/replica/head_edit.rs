@@ -23,7 +23,7 @@ use super::superseding::{Settled, with_rulings};
 use super::watch::passed::Leaving;
 use super::{Lock, Locked, Policy, Replica, Snapshot, current, undo};
 use crate::replica::commits::Commits;
-use crate::tables::{FORMER_STATES, SAVE_TIMES, SAVES_BY_FIELD, STINT_STARTS, WITHDRAWALS};
+use crate::tables::{FORMER_STATES, SAVE_TIMES, STINT_STARTS, WITHDRAWALS};
 use crate::{Access, Error, Result, tables};
 
 crate::tables::own_tables!();
@@ -62,9 +62,6 @@ pub struct HeadEdit<'a> {
     pub(super) commits_by_field: bool,
     /// Whether the edit's save must be such a commit, with no other save in it.
     pub(super) ends_by_field: bool,
-    /// Whether the saves are all a file's edits of fields, and so will be such a commit.
-    pub(super) saves_are_by_field: bool,
-    had_saves_by_field: bool,
     /// Commits sealed by this edit, which the session does not hold.
     pub(super) fresh: Vec<HeldCommit>,
     original: BranchHead,
@@ -159,7 +156,6 @@ impl<'a> HeadEdit<'a> {
         let head = head.ok_or_else(|| Error::NotFound { kind: "branch", name: name.clone() })?;
         let (batch, fresh, original) = (Batch::default(), Vec::new(), head.clone());
         let stint_start = STINT_STARTS.get(&session, &name)?;
-        let had_saves_by_field = head.has_saves() && SAVES_BY_FIELD.has(&session, &name)?;
         let recorder = SaveRecorder::read(&session, &name, &head)?;
         Ok(HeadEdit {
             replica,
@@ -175,8 +171,6 @@ impl<'a> HeadEdit<'a> {
             is_undoing: false,
             commits_by_field: false,
             ends_by_field: false,
-            saves_are_by_field: had_saves_by_field,
-            had_saves_by_field,
             fresh,
             original,
             recorder,
@@ -340,7 +334,6 @@ impl<'a> HeadEdit<'a> {
     /// Makes a commit even if it changes nothing.
     pub fn commit(&mut self, reason: impl Into<Reason>, writes_off: Vec<CommitId>) -> Result<CommitId> {
         let reason = reason.into();
-        self.commits_by_field |= std::mem::take(&mut self.saves_are_by_field) && self.head.has_saves();
         self.at_stint_start(|edit| edit.commit_saves(reason.clone(), writes_off.clone()))
     }
 
@@ -660,11 +653,6 @@ impl<'a> HeadEdit<'a> {
             None if self.had_stint_start => STINT_STARTS.remove(&mut self.batch, &self.name),
             _ => {}
         }
-        match (self.had_saves_by_field, self.saves_are_by_field && self.head.has_saves()) {
-            (false, true) => SAVES_BY_FIELD.set(&mut self.batch, &self.name, &()),
-            (true, false) => SAVES_BY_FIELD.remove(&mut self.batch, &self.name),
-            _ => {}
-        }
         if self.head != self.original || !self.batch.is_empty() {
             let times = self.save_times()?;
             SaveTimes::store(&self.session, &mut self.batch, &self.name, times)?;
@@ -686,6 +674,5 @@ impl<'a> HeadEdit<'a> {
         tables::BRANCHES.remove(&mut self.batch, &self.name);
         FORMER_STATES.remove(&mut self.batch, &self.name);
         WITHDRAWALS.remove(&mut self.batch, &self.name);
-        SAVES_BY_FIELD.remove(&mut self.batch, &self.name);
     }
 }

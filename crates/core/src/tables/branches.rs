@@ -15,8 +15,6 @@ schema! {
     /// For a branch that has followed mainline beneath its saves: the head that they will be committed on. Without it
     /// they are committed on the newer one, which has the same states for their keys.
     STINT_STARTS = "stint-start/", String => BranchHead, Derived, Drop;
-    /// For a branch whose saves are all a file's edits of fields. Without it they are committed as whole records.
-    SAVES_BY_FIELD = "saves-by-field/", String => (), Derived;
 
     [replica::refs]
     TAGS = "tag/", String => BranchHead, Checked(TAGS_ASIDE), Fetch;

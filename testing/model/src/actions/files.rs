@@ -10,7 +10,7 @@ use larchdb::{KeyRange, Mark, Snapshot};
 use super::writing::{note_repeated, note_repeats, note_restated};
 use super::{Scene, Slot};
 use crate::notebook::{Contents, File, KEYS};
-use crate::oracle::{Deed, Grain, Intent, repeat};
+use crate::oracle::{Deed, Intent, repeat};
 use crate::value::{FIELDS, IN_SITE};
 use crate::violation::Checked;
 use crate::witness::{contents_of, sight_of};
@@ -160,8 +160,6 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     }
     let notebook = scene.notebook();
     let has_sealed = imported.saved.origin().commits != notebook.origin.commits;
-    let grain = grain_of(&file, [&before, &after], !doubted.is_empty());
-    let saves_stay_open = !has_sealed && before != after;
     notebook.file = Some(File { saved: file.rows.clone(), has_been_imported: true, ..file.clone() });
     match &deeds[..] {
         [] if file.saved == file.rows && !has_sealed => {}
@@ -170,24 +168,8 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
         }
         _ => note_repeats(scene, &imported.saved, deeds)?,
     }
-    let notebook = scene.notebook();
-    notebook.grain_of_errand = grain;
-    if saves_stay_open {
-        notebook.grain_of_saves = grain;
-    }
     note_repeated(scene, repeated);
     Ok(before != after)
-}
-
-/// A table's edit of an exported record merges by field, whatever the fleet does. A row that was imported before, or that is
-/// in doubt, may count as a write of the whole record.
-fn grain_of(file: &File, [before, after]: [&Contents; 2], has_doubts: bool) -> Option<Grain> {
-    let is_record = |sides: &Sides| !sides.is_conflict() && sides.last().is_record();
-    let edited = KEYS.into_iter().filter(|key| {
-        file.is_table && before[key] != after[key] && is_record(&before[key]) && is_record(&after[key])
-    });
-    let is_sure = |key| file.stamps.contains_key(key) && !file.has_been_imported && !has_doubts;
-    edited.map(is_sure).max().map(|is_sure| if is_sure { Grain::Fields } else { Grain::Either })
 }
 
 /// An edit is a write even if other work has made it too. The import then makes a commit in which it replaces what the

@@ -71,7 +71,6 @@ fn note_saves(scene: &mut Scene, saved: &Snapshot, values: Meant) -> Checked<boo
     let changes = Vec::from_iter(changed.into_iter().map(change));
     let (is_change, repeated) = (!changes.is_empty(), note_restated(scene, saved, same)?);
     if saved.origin().commits == scene.notebook().origin.commits {
-        scene.notebook().grain_of_saves.take_if(|_| is_change);
         scene.notebook().save_as_move(changes);
     } else {
         let keys = |deeds: &[Deed]| deeds.iter().map(|deed| known_key(&deed.key)).collect();
@@ -183,7 +182,6 @@ pub fn note_repeats(scene: &mut Scene, saved: &Snapshot, mut deeds: Vec<Deed>) -
     let has_sealed = saved.origin().commits != notebook.origin.commits;
     // A plain write folds with the saves before it, even if the command also joins a conflict on another key.
     for deed in deeds.extract_if(.., |deed| !has_sealed && deed.intent == Intent::Put) {
-        notebook.grain_of_saves = None;
         notebook.save(known_key(&deed.key), deed.written);
     }
     if has_sealed || !deeds.is_empty() {

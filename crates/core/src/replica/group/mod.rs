@@ -121,7 +121,7 @@ fn may_join_a_group(Save { branch, sorted }: &Save) -> bool {
 fn those_that_seal(edit: &HeadEdit, saves: &[Save]) -> Result<Vec<usize>> {
     let guesses = edit.guesses()?;
     let keys = saves.iter().flat_map(|save| &save.sorted).map(|edit| Ok(edit.key.clone()));
-    let must_seal = edit.saves_are_by_field || edit.must_seal_for(keys)? || edit.must_seal_for_the_date()?;
+    let must_seal = edit.must_seal_for(keys)? || edit.must_seal_for_the_date()?;
     let (so_far, mut positions) = (Change { before: edit.head.sealed, after: edit.head.working }, Vec::new());
     for (at, save) in saves.iter().enumerate() {
         let updates = save.sorted.iter().map(|it| {

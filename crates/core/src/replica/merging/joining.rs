@@ -15,8 +15,6 @@ use crate::replica::{Branch, HeadEdit, Policy, Snapshot};
 /// What a write does to the values that its key has.
 pub enum Effect {
     Replaces,
-    /// The same, but it merges with other work by field even if the fleet does not.
-    ReplacesFields,
     /// It joins them, unless it is among them. One that opens a conflict may give the value that it was made from,
     /// which is then the base. Joining that very value to an absent key means that it should go.
     Joins(Option<Option<Bytes>>),
@@ -134,7 +132,6 @@ impl HeadEdit<'_> {
                 return Ok((key, if disputes_a_move { joined.with_authors_exchanged() } else { joined }));
             }
             restated.note(&key, &value)?;
-            restated.replaces_fields |= matches!(effect, Effect::ReplacesFields);
             if let Effect::EditsFields { unedited } = effect {
                 restated.note_edit(&key, unedited, before.state(nodes, &key)?, &value)?;
             }

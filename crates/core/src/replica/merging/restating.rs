@@ -60,8 +60,6 @@ pub struct Restated {
     agreed: Agreed,
     /// Whether some record has fields that its writer never saw.
     carries_fields: bool,
-    /// Whether some write [replaces fields](super::Effect::ReplacesFields).
-    pub replaces_fields: bool,
     /// Those before this one.
     saves: Change,
     /// The keys that it deletes, and that are [new children](is_a_new_child).
@@ -156,32 +154,17 @@ impl HeadEdit<'_> {
             found: Vec::new(),
             agreed: Agreed::default(),
             carries_fields: false,
-            replaces_fields: false,
             saves: Change { before: self.head.sealed, after: self.head.working },
             new_children: Vec::new(),
         })
     }
 
-    /// Saves `after`. Saves that merge by field, though the fleet does not, share no commit with others.
+    /// Saves `after`, and first commits those of the `restated` values that a commit of the saves would not hold.
     pub(in crate::replica) fn save_restating(
         &mut self,
         mut after: Version,
         restated: Restated,
     ) -> Result<()> {
-        if after == self.head.working {
-            return self.commit_restated_and_save(after, restated);
-        }
-        let is_by_field = restated.replaces_fields && !Policy::read(&self.session)?.merges_fields;
-        if self.head.has_saves() && is_by_field != self.saves_are_by_field {
-            after = self.seal_before(after)?;
-        }
-        self.commit_restated_and_save(after, restated)?;
-        self.saves_are_by_field = is_by_field;
-        Ok(())
-    }
-
-    /// Saves `after`, and first commits those of the `restated` values that a commit of the saves would not hold.
-    fn commit_restated_and_save(&mut self, mut after: Version, restated: Restated) -> Result<()> {
         let Restated {
             guessed: Guessed { session, sealed, .. },
             found,
