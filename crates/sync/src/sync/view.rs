@@ -208,7 +208,15 @@ impl View {
 
     /// The commits in the inbox that wait for no operator.
     pub fn unheld(&self) -> impl Iterator<Item = &CommitId> {
-        self.inbox.keys().filter(|id| !self.holds.contains_key(id) && !self.unmergeable.contains(id))
+        self.inbox.keys().filter(|id| self.may_merge(id))
+    }
+
+    pub fn is_unheld(&self, id: &CommitId) -> bool {
+        self.inbox.contains_key(id) && self.may_merge(id)
+    }
+
+    fn may_merge(&self, id: &CommitId) -> bool {
+        !self.holds.contains_key(id) && !self.unmergeable.contains(id)
     }
 
     /// The oldest of a van's own commits, unless they wait for an operator and not for the depot.

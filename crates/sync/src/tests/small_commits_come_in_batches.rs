@@ -13,7 +13,7 @@ use super::support::*;
 use super::work_finds_its_way_home::{holds_within, stay_linked};
 use crate::sync::Node;
 use crate::tables::COMMITS;
-use crate::{Edit, Limits, Replica};
+use crate::{Edit, Limits, PolicyChange, Replica};
 
 /// It takes commits, and merges none.
 fn idle(replica: &Replica) -> Node {
@@ -110,4 +110,22 @@ fn a_longer_inbox_is_read_less_often() {
     };
     let [short, long] = [20, 80].map(read_in_ten_minutes);
     assert!(short > 0 && long < 2 * short, "{long} commits are read, against {short}");
+}
+
+#[test]
+fn held_commits_keep_no_other_crew_out() {
+    let fleet = Fleet::with_keys(100);
+    let [held, other] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    fleet.depot.review().set_policy(PolicyChange { hold: vec!["van-1".into()], ..PolicyChange::default() }).unwrap();
+    let (early, late) = (commit_each(&held, 0..10), commit_each(&other, 10..12));
+    drop(fleet.served);
+    simulate(async {
+        Limits { commits_to_merge: 10, ..Limits::REAL }.simulate();
+        let depot = running(&fleet.depot);
+        stay_linked(&idle(&held), &depot);
+        assert!(holds_within(2, || holds_all(&fleet.depot, &early)).await);
+        stay_linked(&idle(&other), &depot);
+        assert!(holds_within(5, || holds_all(&fleet.depot, &late)).await);
+        Limits::REAL.simulate();
+    });
 }

@@ -1,7 +1,7 @@
 //! Keeping a depot's inbox to a few seconds of merging. Further small commits wait with their senders, or undecoded.
 //!
-//! Only commits that have come lately count. So those that cannot merge soon stop counting, whatever they wait for, and
-//! the commit that they need gets in.
+//! Only commits that have come lately and are not held count. So those that cannot merge soon stop counting, whatever
+//! they wait for, and the commit that they need gets in.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,9 +37,9 @@ pub struct Backpressure {
 
 #[derive(Default)]
 struct Load {
-    /// The commits that count, oldest first, as of that mainline.
+    /// The commits that count, oldest first, as of that mainline and that many commits that cannot merge.
     unmerged: VecDeque<(Instant, CommitId)>,
-    as_of: Option<MainlineId>,
+    as_of: Option<(MainlineId, usize)>,
     merges_under_way: usize,
     /// The commits and the seconds of the latest ticks.
     pace: (f64, f64),
@@ -61,8 +61,9 @@ impl Load {
     }
 
     fn forget_merged_and_old(&mut self, view: &View) {
-        if self.as_of.replace(view.mainline) != Some(view.mainline) {
-            self.unmerged.retain(|(_, id)| view.inbox.contains_key(id));
+        let now = (view.mainline, view.holds.len() + view.unmergeable.len());
+        if self.as_of.replace(now) != Some(now) {
+            self.unmerged.retain(|(_, id)| view.is_unheld(id));
         }
         while self.unmerged.pop_front_if(|(came, _)| came.elapsed() >= COUNTED_FOR).is_some() {}
     }
@@ -72,7 +73,7 @@ impl Backpressure {
     pub fn note_stored(&self, commits: impl Iterator<Item = CommitId>, view: &View) {
         let (mut load, now) = (self.load.lock(), Instant::now());
         load.forget_merged_and_old(view);
-        load.unmerged.extend(commits.filter(|id| view.inbox.contains_key(id)).map(|id| (now, id)));
+        load.unmerged.extend(commits.filter(|id| view.is_unheld(id)).map(|id| (now, id)));
     }
 
     /// Steps are paced for the vans' links, so while they are made the inbox is no sign of overload.
