@@ -86,3 +86,18 @@ fn a_revocation_comes_at_once_and_after_the_joins_before_it() {
         }
     });
 }
+
+#[test]
+fn joins_that_never_pause_are_passed_on_too() {
+    let (depots, _dir) = three_depots();
+    simulate(async {
+        let [first, second, third] = depots.each_ref().map(running);
+        let _links = [link(&second, &first), link(&third, &second)];
+        sleep(Duration::from_secs(10)).await;
+        for number in 0..20 {
+            admit(&depots[0], number);
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert!(depots[2].members().unwrap().iter().any(|member| member.name == "tablet-0"));
+    });
+}

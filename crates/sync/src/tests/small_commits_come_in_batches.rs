@@ -116,7 +116,11 @@ fn a_longer_inbox_is_read_less_often() {
 fn held_commits_keep_no_other_crew_out() {
     let fleet = Fleet::with_keys(100);
     let [held, other] = ["van-1", "van-2"].map(|name| fleet.van(name));
-    fleet.depot.review().set_policy(PolicyChange { hold: vec!["van-1".into()], ..PolicyChange::default() }).unwrap();
+    fleet
+        .depot
+        .review()
+        .set_policy(PolicyChange { hold: vec!["van-1".into()], ..PolicyChange::default() })
+        .unwrap();
     let (early, late) = (commit_each(&held, 0..10), commit_each(&other, 10..12));
     drop(fleet.served);
     simulate(async {

@@ -1,14 +1,14 @@
 //! Telling the other depots of [newcomers](Roster::is_newcomer), of whom thousands may join in a minute.
 //!
 //! No work depends on such an admission, so it is stored beside the link and holds up nothing that follows it. Only
-//! the depot that signed it sends it at once. The others pass it on if two rosters still differ after the joins.
+//! the depot that signed it sends it at once. The others pass it on if two rosters still differ a little later.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use itertools::Itertools;
 use larch_trust::{Comparison, Fact, Outline, Roster};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Result;
 use crate::sync::Node;
@@ -19,6 +19,8 @@ use crate::sync::link::peer::Peer;
 const STORED_EVERY: Duration = Duration::from_millis(250);
 /// By then every depot that is linked to a newcomer's own has stored it.
 const QUIET_FOR: Duration = Duration::from_secs(2);
+/// Joins may never pause, and an operator who revokes a depot must be shown whom it has admitted.
+const HELD_BACK_FOR: Duration = Duration::from_secs(15);
 const MOST_IN_A_NOTICE: usize = 512;
 
 pub fn outline_of(roster: &Roster) -> Outline {
@@ -75,15 +77,18 @@ impl Node {
     async fn keep_passing_newcomers_on(&self, peer: &Peer) -> Result<Infallible> {
         loop {
             peer.until(|| peer.told.lock().facts.has_held_back().then_some(())).await;
-            let roster = self.view().roster.clone();
-            let is_quiet = || self.view().roster.fact_count() == roster.fact_count();
-            sleep(QUIET_FOR).await;
-            if is_quiet() {
-                let theirs: Outline = ask(&peer.caller, &Request::Outline).await?;
-                let held_back = peer.told.lock().facts.take_held_back(&roster);
-                if theirs != outline_of(&roster) {
-                    tell_of_newcomers(peer, held_back);
+            let due = Instant::now() + HELD_BACK_FOR;
+            let roster = loop {
+                let roster = self.view().roster.clone();
+                sleep(QUIET_FOR).await;
+                if self.view().roster.fact_count() == roster.fact_count() || Instant::now() >= due {
+                    break roster;
                 }
+            };
+            let theirs: Outline = ask(&peer.caller, &Request::Outline).await?;
+            let held_back = peer.told.lock().facts.take_held_back(&roster);
+            if theirs != outline_of(&roster) {
+                tell_of_newcomers(peer, held_back);
             }
         }
     }
