@@ -8,4 +8,4 @@
 
 **Fix, in part.** It now does so after 15 to 17 s, quiet or not. A revocation inside that time still shuts the van out until it is given a new key. Passing each on at once would bring back a cost that grows with the square of the depots.
 
-**Test.** `joins_that_never_pause_are_passed_on_too`.
+**Test.** `joins_that_never_pause_are_passed_on_too`. [The script that found it](../../checks/open_bugs/a-wave-of-joins-hides-a-member-from-a-far-depot.py) still fails.

@@ -167,6 +167,11 @@ impl Caller {
         self.0.state.lock().was_cut
     }
 
+    /// Whether it closed while a call awaited its answer.
+    pub fn dropped_a_call(&self) -> bool {
+        self.0.state.lock().dropped_a_call
+    }
+
     /// For how many seconds nothing has come, not even a heartbeat.
     pub fn quiet_seconds(&self) -> u32 {
         self.0.silent_seconds.load(Relaxed)

@@ -62,6 +62,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     /// Closes the link, and gives the answers that had begun to their callers.
     pub fn close(&mut self, reason: &str) {
         let mut state = self.link.state.lock();
+        state.dropped_a_call |= !state.asked.is_empty();
         let begun =
             std::mem::take(&mut self.unfinished).into_iter().filter_map(|((channel, _), (kind, body))| {
                 let Kind::Answer(number) = kind else { return None };

@@ -68,6 +68,7 @@ pub struct State {
     pub ending: Ending,
     /// Whether the path failed, and neither end chose to close.
     pub was_cut: bool,
+    pub dropped_a_call: bool,
     pub close_reason: Option<String>,
 }
 
@@ -121,6 +122,7 @@ impl Shared {
         if state.close_reason.is_none() {
             (state.close_reason, state.ending) = (Some(reason.to_owned()), self.ending());
         }
+        state.dropped_a_call |= !state.asked.is_empty();
         state.asked.clear();
         drop(state);
         self.call_budgets.iter().for_each(|budget| budget.close());

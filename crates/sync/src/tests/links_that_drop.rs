@@ -382,3 +382,21 @@ fn a_lost_region_costs_a_member_seconds_whatever_it_was_doing() {
         });
     }
 }
+
+#[test]
+fn a_device_leaves_a_path_that_cuts_every_call() {
+    let fleet = Fleet::with_keys(10);
+    let (depots, device) = (depots_of(&fleet, 2), device_of(&fleet));
+    drop(fleet.served);
+    simulate(async {
+        let nodes = linked_together(&depots);
+        for number in 0..500u32 {
+            let value = larch_records::encoding::digest("a value", &number).to_string();
+            home(&depots[0]).put(format!("106-{number:03}"), value).unwrap();
+        }
+        assert!(holds_within(60, || has(&depots[1], "106-499")).await);
+        let paths = [Path::to(&nodes[0], Fate::CutAfter(3000)), Path::to(&nodes[1], Fate::Lasts)];
+        link_to_any(&running(&device), &paths);
+        assert!(holds_within(20, || has(&device, "106-499")).await);
+    });
+}

@@ -66,7 +66,9 @@ impl Van {
             Some(Owed::FirstNews)
         } else if !self.slicing.is_device() {
             if done < wanted { Some(Owed::Download) } else { self.owed_to_a_van(depot, view, is_unmerged) }
-        } else if depot.caller.longest_wait() > depot.caller.round_trip() + PROMPT {
+        } else if depot.caller.longest_wait() > depot.caller.round_trip() + PROMPT
+            || depot.caller.dropped_a_call()
+        {
             Some(Owed::Answer)
         } else if depot.state().lacks_slice {
             Some(Owed::CatchingUp)

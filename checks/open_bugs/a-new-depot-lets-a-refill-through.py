@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""An operator reverts a wipe, and a depot is then cloned. A crew that has not heard enters the records
+anew, and its bundle goes to the new depot.
+
+Right: review holds the refill, or at least the part that passes the limit of 25 edits.
+Larch: all 40 records are replaced, and nothing is held.
+
+With CONTROL=1 that depot is cloned before the revert.
+"""
+
+import json
+
+from checks.open_bugs.lib import CONTROL, Server, end, must
+
+KEYS = [f"lot-{number:02}" for number in range(40)]
+
+
+def save(replica: str, keys: list[str], value: str) -> None:
+    rows = "".join(json.dumps({"key": key, "value": value}) + "\n" for key in keys)
+    must(replica, "import", "-", "--format", "jsonl", "--overwrite", stdin=rows)
+    must(replica, "commit")
+
+
+must("depot", "init")
+save("depot", KEYS, "surveyed")
+depot = Server("depot")
+depot.clone("van-1")
+for key in KEYS:
+    must("van-1", "delete", key)
+wipe = must("van-1", "commit")
+must("van-1", "sync", depot.address)
+depot.clone("van-2")
+must("depot", "policy", "--hold-edits", "25")
+if CONTROL:
+    depot.clone("depot-2", ["--role", "depot"])
+must("depot", "revert", wipe)
+must("depot", "integrate")
+if not CONTROL:
+    depot.clone("depot-2", ["--role", "depot"])
+must("depot-2", "sync", depot.address)
+save("van-2", KEYS, "guessed")
+must("van-2", "bundle", "create", "day.bundle")
+must("depot-2", "bundle", "apply", "day.bundle")
+must("depot-2", "integrate")
+replaced = must("depot-2", "scan").count("guessed")
+end(int(replaced > 25), f"{replaced} records were replaced")
