@@ -10,7 +10,7 @@ It holds about 45 vans at their links' full rate. That leaves two questions that
 2. How long do the slowest 1% of 800 vans and 20,000 devices wait in a night, with no fault, with a slow depot and with a lost region? Vans at their full rate and devices have never been in one night.
    This needs about three cores for five vans, so its machines are held for those three nights only.
 
-**No to the first, and 313 s to the second.** The figures that stand are in [the night](../docs/evidence/night.md), [small commits](../docs/evidence/devices.md) and [failures](../docs/evidence/failures.md).
+**No to the first, and 313 s to the second.** Later figures are in [the night](../docs/evidence/night.md), [small commits](../docs/evidence/devices.md) and [failures](../docs/evidence/failures.md).
 
 Every figure is one run. The machines' hosts took from 1% to half of a depot's running time, differently for each depot and from minute to minute. We saw that only after the third crowd, so the first two have no reading.
 No comparison here alternates its builds, and 49bbd794 was not run.
@@ -68,6 +68,17 @@ We first reverted the rule, for fear that it had lengthened the nights below, an
   We did not try replaying several ticks in one merge, or putting the ledgers of recipes on the line.
 - **A wave of joins.** In three runs the first phase began within a minute of 20,000 joins, and was far slower than the next. In one, no follower merged anything for 20 s. We think that the depots were still hearing of one another's members, but did not trace it.
 - **A depot that is short of processor kept its devices.** In a run at 330 a second, one depot had merged 3,500 commits when the others had 19,800. Its devices waited over two minutes before they left it. We gave that run up after its first phase, with only its devices checked.
+
+### Faults by day
+
+Each fault lasted 60 s. The figures are the seconds until a save showed on a colleague's device.
+
+| Commits a second | Fault | Median | 99th percentile | Worst |
+|--:|---|--:|--:|--:|
+| 330, for 60 s | Slow disk | 1.1 | 10 | 15 |
+| 330, for 60 s | Lost region | 2.0 | 31 | 40 |
+| 1,650, for 40 s | Slow disk | 24 | 68 | 82 |
+| 1,650, for 40 s | Lost region | 52 | 115 | 213 |
 
 ## The nights
 

@@ -89,3 +89,4 @@ We chose the line of 85% after seeing this. It counts computing and stolen time 
 - **The bytes, 11 s.** A van fetches 1.06 times one direct delta. The swarm accounts for 1.004 in simulation, and the rest is not traced.
 - **A depot's processor, after a region is lost.** Five depots of 8 cores then serve 4,000 devices each, and followers published a step up to 43 s after the first depot. Their vans wait with partly idle links.
 - **Devices.** A depot still spends 4 to 5 cores for 40 s on slices after it has the day.
+- **The busy day.** The answer to the second question is still no, and [the depots' peak rate fell](bugs/X2601-eight-depots-merge-at-half-their-rate.md). So we did not run ten minutes of it.
