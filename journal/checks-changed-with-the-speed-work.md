@@ -70,6 +70,10 @@ Nothing changed in `.ci` or in the tests under `python`.
 | `checks/turmoil/operator.py` | Notes whom it revoked | SAME | It runs the same commands |
 | `testing/model/src/review/acting.rs` | The operator names saves, unless the hold is for deletions | SAME | It follows the documented command, and what it names is judged exactly |
 
+## A later change
+
+`test_only_a_save_on_a_branch_excuses_a_wait_for_it` still gave the stricter rule of `checks/rules/health.py` a save that had ended well, and so had merged its branch. Its save now has an unknown outcome, and its four cases keep their verdicts.
+
 ## Not read
 
 New files, tests that were only added to existing Rust files, and the product's changes other than `73bedfcd`.

@@ -71,6 +71,8 @@ We tried holding a swamped depot's steps to three times the last, each begun as 
 
 It gained nothing, and was not kept. That night has no drought to cure: it loses its time in the first 12 to 16 s, while the vans' links speed up. The whole 8 million were not run again.
 
+[The trial](smaller-steps-when-swamped.patch) is kept as a patch.
+
 ## Faults in a small night
 
 Sixteen vans had 6,000 edits each, and 8 depots shared eight cores with them. Each fault struck at 3 s and lasted 20. Each cell is one run, with the worst van's seconds. The newer build lacked the small first steps.
