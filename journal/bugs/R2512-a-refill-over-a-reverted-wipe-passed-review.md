@@ -10,4 +10,4 @@
 
 **The limit.** A refill that merges before the revert is not counted, and its values stay.
 
-**Test.** `records_that_are_entered_anew_count_as_overwrites_once_their_wipe_is_reverted` in `crates/larchdb/tests/review/a_decision_names_its_writes.rs`.
+**Test.** `records_that_are_entered_anew_count_as_overwrites_once_their_wipe_is_reverted` in `crates/larchdb/tests/review/a_refill_counts_as_overwrites.rs`.

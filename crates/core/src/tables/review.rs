@@ -12,8 +12,6 @@ schema! {
     REVIEW_POLICY = "review/in-force", () => ReviewPolicy, Standing;
     /// On a depot, by author: how much of its work on its last few dates has merged.
     DAYS = "review/days/", String => Days, Derived;
-    /// On a depot: the merged reverts by operators that have brought deleted records back.
-    RESTORING_REVERTS = "review/restoring/", CommitId => (), Derived;
     /// On a depot: where the latest acceptances, at any depot, started totals afresh.
     FRESH_STARTS = "review/fresh-starts", () => FreshStarts, Derived;
     /// What another depot had merged and this one had not, by that depot's key and a slot.

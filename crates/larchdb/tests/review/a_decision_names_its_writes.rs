@@ -11,7 +11,7 @@ use crate::review::a_slip_waits_for_an_operator::{delete, edit, van_with_a_calen
 use crate::support::*;
 
 /// It holds over 40 deletions, or 40 edits.
-fn strict_fleet() -> (Fleet, Replica) {
+pub fn strict_fleet() -> (Fleet, Replica) {
     let fleet = with_policy(PolicyChange { deletes: Some(40), edits: Some(40), ..PolicyChange::default() });
     let (van, _) = van_with_a_calendar(&fleet);
     (fleet, van)
@@ -370,24 +370,6 @@ fn reverting_the_save_that_repaired_a_wipe_does_not_let_the_wipe_in() {
     assert!(revert("1").unwrap_err().to_string().contains("would delete 50 keys"));
     assert_eq!(revert("0").unwrap().rewritten, 50);
     assert_eq!((revert("0-1").unwrap().branch.len(), count(&fleet.depot, "wrong")), (100, 0));
-}
-
-#[test]
-fn records_that_are_entered_anew_count_as_overwrites_once_their_wipe_is_reverted() {
-    for (is_reverted, refilled, is_held) in [(true, 50, true), (true, 40, false), (false, 50, false)] {
-        let (fleet, van) = strict_fleet();
-        delete(&van, 0..50);
-        let wipe = fleet.sync(&van).held[0].commit;
-        fleet.depot.accept(&[wipe]).unwrap();
-        fleet.sync(&van);
-        if is_reverted {
-            home(&fleet.depot).revert(&wipe.to_string()).unwrap();
-            fleet.depot.integrate().unwrap();
-        }
-        edit(&van, 0..refilled, "entered anew");
-        edit(&van, 200..300, "new");
-        assert_eq!(!fleet.sync(&van).held.is_empty(), is_held, "{is_reverted} {refilled}");
-    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod a_decision_names_its_writes;
 pub(crate) mod a_decision_takes_back_just_what_was_meant;
+mod a_refill_counts_as_overwrites;
 mod a_rejection_drops_no_value_by_a_guess;
 mod a_slip_hides_no_earlier_save;
 pub(crate) mod a_slip_waits_for_an_operator;

@@ -21,7 +21,7 @@ const MOST_DAYS: usize = 4;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Days(Vec<Day>);
 
-/// An author's merged commits of one date, less those that only add keys.
+/// An author's merged commits of one date.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Day {
     date: u64,
@@ -42,7 +42,6 @@ impl Days {
         let mut changed = BTreeMap::new();
         for gained in new.purposes_since(session, old) {
             let (id, summary, purpose) = gained?;
-            super::refills::note_merged(session, batch, (id, &summary, &purpose))?;
             let is_revert = matches!(purpose, Purpose::Reverts(_) | Purpose::RevertsSome(_));
             // A summary takes the undoing of a deletion for a new key.
             let withdrawals = match Load::of(&summary).added {
@@ -52,7 +51,7 @@ impl Days {
             let at_most = Load::at_most(&summary, withdrawals);
             let day = Day { date: date_of(&summary), lowest_height: id.height, at_most };
             match changed.entry(summary.author) {
-                _ if day.at_most.replaced() == 0 => {}
+                _ if day.at_most == Load::default() => {}
                 Entry::Vacant(entry) => {
                     let stored = DAYS.get(session, entry.key())?;
                     entry.insert(stored.unwrap_or_default()).add(day);

@@ -1,5 +1,6 @@
 //! Reading what commits do, key by key.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -87,6 +88,7 @@ pub struct Evidence<'a> {
     pub sight: Sight<'a>,
     pub mainline: Mainline,
     pub findings: &'a Findings,
+    pub(super) restoring_reverts: OnceCell<Vec<CommitId>>,
 }
 
 impl Evidence<'_> {
@@ -109,7 +111,7 @@ impl Evidence<'_> {
         signed.map_or(self.mainline.version.contents.len(), |KeysHeld(keys)| keys)
     }
 
-    /// The merged commits that make up one of `author`'s days, with any that only add keys after the first of those.
+    /// The merged commits that make up one of `author`'s days.
     pub fn merged_on(&self, author: &str, date: u64, day: Day) -> Result<Vec<CommitId>> {
         self.findings.get_or(("merged", author, day), u64::MAX, || {
             let merged = self.mainline.ledger.commits(self.sight.session, &[]).rev();

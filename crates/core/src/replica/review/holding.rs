@@ -73,7 +73,8 @@ impl<'a> Reviewer<'a> {
     pub fn new(replica: &'a Replica, session: &'a Session) -> Result<Reviewer<'a>> {
         let mainline = current(session)?.mainline;
         let sight = Sight::new(session, &[]).within(mainline.ledger);
-        let evidence = Evidence { sight, mainline, findings: &replica.0.findings };
+        let evidence =
+            Evidence { sight, mainline, findings: &replica.0.findings, restoring_reverts: OnceCell::new() };
         Ok(Reviewer { replica, evidence, policy: ReviewPolicy::in_force(session)? })
     }
 

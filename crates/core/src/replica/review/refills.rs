@@ -1,58 +1,82 @@
 //! A crew that has not heard of an operator's revert may enter the deleted records anew. Those are new keys to the crew,
 //! but each replaces a record that has come back, so review counts it as an overwrite.
+//!
+//! The reverts are found in the ledger, so a depot counts alike however it came by its mainline.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use larch_history::{CommitId, HeldCommit, Purpose, Summary};
-use larch_store::{Batch, Session};
+use larch_history::{CommitId, HeldCommit, Purpose, is_on_a_depot};
+use larch_store::Session;
 use larch_trust::Role;
 
 use super::evidence::{Evidence, Write};
 use super::limits::Effect;
 use crate::Result;
-use crate::tables::{COMMITS, RESTORING_REVERTS};
+use crate::tables::COMMITS;
 
-/// For a commit that mainline gains.
-pub(super) fn note_merged(
-    session: &Session,
-    batch: &mut Batch,
-    (id, summary, purpose): (CommitId, &Summary, &Purpose),
-) -> Result<()> {
-    if matches!(purpose, Purpose::Reverts(_) | Purpose::RevertsSome(_))
-        && summary.counts().added > 0
-        && COMMITS.if_here(session, &id)?.is_some_and(|it| it.commit.certificate.role() == Role::Depot)
-    {
-        RESTORING_REVERTS.set(batch, &id, &());
+impl Evidence<'_> {
+    /// The merged reverts that have brought records back. A van has none of their changes.
+    pub(super) fn restoring_reverts(&self) -> Result<&[CommitId]> {
+        if let Some(known) = self.restoring_reverts.get() {
+            return Ok(known);
+        }
+        let (session, ledger, mut found) = (self.sight.session, self.mainline.ledger, Vec::new());
+        if is_on_a_depot(session)? {
+            for (id, purpose) in ledger.concerning(session, 0)? {
+                let restores = matches!(purpose, Purpose::Reverts(_) | Purpose::RevertsSome(_))
+                    && ledger.summary(session, id)?.is_some_and(|it| it.counts().added > 0);
+                found.extend(restores.then_some(id));
+            }
+        }
+        Ok(self.restoring_reverts.get_or_init(|| found))
     }
-    Ok(())
 }
 
-/// The merged reverts that have brought records back, and that one waiting commit had not seen.
-#[derive(Default)]
-pub(super) struct MissedReverts(Vec<Arc<HeldCommit>>);
+/// Operators' merged reverts that have brought records back, and that some commit with new keys had not seen.
+pub(super) struct MissedReverts(BTreeMap<CommitId, HeldCommit>);
 
 impl MissedReverts {
-    pub fn by(Evidence { sight, mainline, .. }: &Evidence, held: &HeldCommit) -> Result<MissedReverts> {
-        let mut missed = Vec::new();
-        if held.commit.summary.counts().added > 0 && !sight.has_merged(mainline.ledger, held.id)? {
-            for id in RESTORING_REVERTS.keys(sight.session)? {
-                if !sight.has_merged(held.ledger, id)? && sight.has_merged(mainline.ledger, id)? {
-                    missed.extend(sight.find(id)?);
+    pub fn by(evidence: &Evidence, commits: &[&HeldCommit]) -> Result<MissedReverts> {
+        let (sight, mut missed) = (&evidence.sight, BTreeMap::new());
+        for held in commits.iter().filter(|it| it.commit.summary.counts().added > 0) {
+            for &id in evidence.restoring_reverts()? {
+                // A new depot may still lack the revert. It then puts off any commit that writes one of its keys.
+                if !missed.contains_key(&id)
+                    && !sight.has_merged(held.ledger, id)?
+                    && let Some(revert) = COMMITS.if_here(sight.session, &id)?
+                    && revert.commit.certificate.role() == Role::Depot
+                {
+                    missed.insert(id, revert);
                 }
             }
         }
         Ok(MissedReverts(missed))
     }
 
+    /// The same for commits that have been let through. They are listed and read only if any revert has brought records back.
+    pub fn by_merged(
+        evidence: &Evidence,
+        list: impl FnOnce() -> Result<Vec<CommitId>>,
+    ) -> Result<MissedReverts> {
+        let ids = if evidence.restoring_reverts()?.is_empty() { Vec::new() } else { list()? };
+        let commits = ids.into_iter().map(|id| evidence.sight.commit(id)).collect::<Result<Vec<_>>>()?;
+        MissedReverts::by(evidence, &Vec::from_iter(commits.iter().map(|it| &**it)))
+    }
+
+    pub fn ids(&self) -> Vec<CommitId> {
+        self.0.keys().copied().collect()
+    }
+
     /// How many records they have brought back.
     pub fn records(&self) -> u64 {
-        self.0.iter().map(|it| it.commit.summary.counts().added).fold(0, u64::saturating_add)
+        self.0.values().map(|it| it.commit.summary.counts().added).fold(0, u64::saturating_add)
     }
 
     /// What the write does to mainline.
     pub fn effect_of(&self, session: &Session, Write { key, effect, .. }: &Write) -> Result<Effect> {
-        for revert in self.0.iter().filter(|_| *effect == Effect::Adds) {
+        for revert in self.0.values().filter(|_| *effect == Effect::Adds) {
             if revert.marks.get_unloaded(session, key)?.is_some()
+                && revert.change.before.contents.get_unloaded(session, key)?.is_none()
                 && revert.change.after.contents.get_unloaded(session, key)?.is_some()
             {
                 return Ok(Effect::Overwrites);

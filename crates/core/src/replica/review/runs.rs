@@ -16,7 +16,6 @@ use super::net::{self, Entries, Link};
 use super::refills::MissedReverts;
 use super::rejections::{Divided, Rejection, Unheard};
 use crate::Result;
-use crate::tables::RESTORING_REVERTS;
 
 /// Each crew's waiting run as it was last read. It only grows while it is held, and is judged again at every step.
 #[derive(Default)]
@@ -33,7 +32,7 @@ impl Evidence<'_> {
     pub fn waiting_entries(&self, author: &str, run: &[&HeldCommit], over: &[Rejection]) -> Result<Entries> {
         let (all, rejections) =
             (&self.findings.runs.0, over.iter().map(|it| (it.held.id, it.is_in_force)).collect());
-        let (mut known, reverts) = (Entries::new(), RESTORING_REVERTS.keys(self.sight.session)?);
+        let (mut known, reverts) = (Entries::new(), MissedReverts::by(self, run)?.ids());
         if let Some(last) =
             all.lock().get(author).filter(|it| it.rejections == rejections && it.reverts == reverts)
         {
@@ -61,8 +60,10 @@ impl Evidence<'_> {
     ) -> Result<Entries> {
         let mut entries = Entries::from_iter(run.iter().map(|held| (held.id, Default::default())));
         let unheard = self.unheard_by(run, rejections)?;
-        let missed: BTreeMap<_, _> =
-            run.iter().map(|it| MissedReverts::by(self, it).map(|missed| (it.id, missed))).try_collect()?;
+        let missed: BTreeMap<_, _> = run
+            .iter()
+            .map(|it| MissedReverts::by(self, &[it]).map(|missed| (it.id, missed)))
+            .try_collect()?;
         let unread = counted_by_summary(run).filter(|it| {
             !known.contains_key(&it.id) && unheard[&it.id].is_empty() && missed[&it.id].records() == 0
         });

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use larch_history::{CommitId, HeldCommit};
+use larch_history::{Arrears, CommitId, HeldCommit};
 
 use super::days::{Days, date_of};
 use super::evidence::Evidence;
@@ -35,16 +35,17 @@ impl Counting<'_> {
         }
         for (date, (load, keys)) in dates {
             let day = Days::find(self.evidence.sight.session, self.author, date)?;
+            let whole = day.map_or(load, |it| load.plus(it.at_most));
             let may_hold = |refills: u64| {
-                let load = load.plus(Load { overwritten: refills.min(load.added), ..Load::default() });
-                load.replaced() > 0
-                    && self.policy.may_hold(day.map_or(load, |it| load.plus(it.at_most)), keys)
+                let [load, whole] = [load, whole]
+                    .map(|it| it.plus(Load { overwritten: refills.min(it.added), ..Load::default() }));
+                load.replaced() > 0 && self.policy.may_hold(whole, keys)
             };
             let most_refills = || -> Result<u64> {
-                let of_date = waiting.iter().filter(|it| date_of(&it.commit.summary) == date);
-                of_date
-                    .map(|it| MissedReverts::by(self.evidence, it))
-                    .fold_ok(0, |most, it| it.records().max(most))
+                let of_date = waiting.iter().copied().filter(|it| date_of(&it.commit.summary) == date);
+                let new = MissedReverts::by(self.evidence, &of_date.collect_vec())?;
+                let old = MissedReverts::by_merged(self.evidence, || self.merged_on(date))?;
+                Ok(new.records().saturating_add(old.records()))
             };
             heavy.extend((may_hold(0) || may_hold(u64::MAX) && may_hold(most_refills()?)).then_some(date));
         }
@@ -102,12 +103,9 @@ impl Counting<'_> {
         ready: &BTreeSet<CommitId>,
     ) -> Result<Totals> {
         let (evidence, session) = (self.evidence, self.evidence.sight.session);
-        let day = Days::find(session, self.author, date)?;
-        let merged =
-            day.map(|day| evidence.merged_on(self.author, date, day)).transpose()?.unwrap_or_default();
         let decided = decided.iter().filter(|it| date_of(&it.commit.summary) == date).map(|it| it.id);
         let (fresh_starts, mut counted) = (&FreshStarts::read(session)?.commits() | approved, Vec::new());
-        for id in merged.into_iter().chain(decided).sorted().rev() {
+        for id in self.merged_on(date)?.into_iter().chain(decided).sorted().rev() {
             if fresh_starts.contains(&id) || APPROVED.has(session, &id)? {
                 break;
             }
@@ -117,7 +115,9 @@ impl Counting<'_> {
         let in_force =
             |&id: &CommitId| Ok(ready.contains(&id) || evidence.mainline.ledger.has_merged(session, id)?);
         let in_force = rejections.iter().map(in_force).collect::<Result<Vec<_>>>()?;
-        evidence.findings.get_or(("totals", self.policy, &counted, &rejections, in_force), u64::MAX, || {
+        let reverts = (evidence.restoring_reverts()?, Arrears::exist(session)?);
+        let question = ("totals", self.policy, &counted, &rejections, in_force, reverts);
+        evidence.findings.get_or(question, u64::MAX, || {
             self.steps_of(&counted)?.into_iter().try_fold(Totals::default(), |totals, step| {
                 let step: Vec<_> = step.into_iter().map(|id| evidence.sight.commit(id)).try_collect()?;
                 let step = step.iter().map(|it| &**it).collect_vec();
@@ -128,6 +128,11 @@ impl Counting<'_> {
                 Ok(self.policy.totals_after(totals, standing.plus(rejected), standing.deleted, keys))
             })
         })
+    }
+
+    fn merged_on(&self, date: u64) -> Result<Vec<CommitId>> {
+        let day = Days::find(self.evidence.sight.session, self.author, date)?;
+        day.map_or(Ok(Vec::new()), |day| self.evidence.merged_on(self.author, date, day))
     }
 
     /// `commits` by the step of mainline that took them, each with the writes that it took back in that step. Work is
@@ -154,8 +159,9 @@ impl Counting<'_> {
     fn net(&self, date: u64, run: &[&HeldCommit], rejections: &[Rejection]) -> Result<(Load, Load)> {
         let ids = run.iter().map(|it| it.id).collect_vec();
         let over = rejections.iter().map(|it| (it.held.id, it.is_in_force)).collect_vec();
+        let reverts = MissedReverts::by(self.evidence, run)?.ids();
         let edits = run.iter().map(|it| it.commit.summary.edits).fold(0, u64::saturating_add);
-        self.evidence.findings.get_or(("net", date, ids, over), edits, || {
+        self.evidence.findings.get_or(("net", date, ids, over, reverts), edits, || {
             let (mut standing, mut rejected) = (ByDate::default(), ByDate::default());
             for (held, entry) in run.iter().zip(self.evidence.entries(run, rejections)?.values()) {
                 standing.follow(entry);
