@@ -77,8 +77,8 @@ class Fleet:
             self.notes = json.loads(reply.headers.get("Larch-Notes", "[]"))
             return dict(json.loads(reply.headers.get("Larch-Counts", "{}")))
 
-    def checkin(self, replica: str = "van-1") -> list[int]:
-        done = self.larch(replica, "checkin", self.file)[0]
+    def checkin(self, replica: str = "van-1", *options: str) -> list[int]:
+        done = self.larch(replica, "checkin", self.file, *options)[0]
         return [done[count] for count in ("added", "changed", "deleted", "joined", "refreshed")]
 
 
@@ -164,7 +164,11 @@ def test_exactly_four_edits_arrive(fleet: Fleet, edit: Callable[..., None], is_e
     if is_export:
         fleet.larch("van-1", "import", fleet.file, "--key=ML", "--replace", "--prefix", DISTRICT)
     else:
-        assert fleet.checkin() == [1, 2, 1, 0, 3]
+        is_rewritten = edit is not edit_with_gdal
+        if is_rewritten:
+            with pytest.raises(AssertionError, match=f"written again without .*{deleted}"):
+                fleet.checkin()
+        assert fleet.checkin("van-1", *["--force"] * is_rewritten) == [1, 2, 1, 0, 3]
         assert fleet.checkin() == [0, 0, 0, 0, 0]
         validate(fleet.file)
         assert geopandas.read_file(fleet.file).LOT.str.startswith("theirs").sum() == 3

@@ -6,8 +6,10 @@
 
 **Cause.** A rewritten layer could lack up to 1,000 features, or half of them.
 
-**Fix.** Deleting more than one needs `--force`. Refusing even one was tried, and stopped the usual script that drops a single lot.
+**Fix.** Deleting any row that a rewritten layer lacks needs `--force`.
+
+At first one row was let through with a note, to spare the script that drops a single lot. But a filter that hides exactly one feature writes the very same file, so that feature was lost. The exception also made a script work or fail by the number of rows that it dropped that day.
 
 **Test.** `a_layer_that_was_read_through_a_filter_deletes_nothing_unasked`, in `crates/larchdb/tests/files/a_working_copy_keeps_the_last_copy_of_work.rs`.
 
-**Cost.** A script that drops several rows must force its check-in. A filter that hides exactly one feature still deletes it, since the file is then byte for byte that of the script which drops it. A note names the feature.
+**Cost.** A script that drops a row and writes the layer back must force its check-in. Deleting in place, as QGIS and SQL do, needs nothing.

@@ -10,4 +10,7 @@
 
 **Test.** `a_device_that_cannot_tell_whether_a_row_has_merged_leaves_it_to_a_van` and `nor_does_it_remove_a_check_in_that_a_restored_depot_has_lost`, in `crates/larchdb/tests/files/a_working_copy_keeps_the_last_copy_of_work.rs`.
 
-**What stays.** A device that had heard of the check-in before the restore still takes it for merged.
+**What the first fix missed.** A device that had heard of the check-in before the restore still took it for merged. So did any replica, once that device had refreshed the file, since a device's file named none of the fleet's commits.
+A device that leaves a mainline now marks the imports that it heard of in the lost part, until a slice tells of them again. Its files name the last that it had heard of, and their own check-in. The test is `nor_one_that_it_had_heard_of_before_the_restore`.
+
+**What stays.** A device hears of no other commits. If a restore loses a plain save that a file shows, and mainline has grown as long again, a device takes that row for an old one.

@@ -19,7 +19,7 @@ use larch_tree::{Edit, Hash, KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::imports::{HeardImports, Imports, Notice};
-use super::{BranchHead, CommitId, Ledger, Stored, Summary, Update, held, tables};
+use super::{BranchHead, CommitId, Ledger, Slice, Stored, Summary, Update, held, tables};
 use crate::Result;
 use crate::tables::{BASELINES, BULK, EXPORTS};
 
@@ -172,6 +172,11 @@ impl Shown {
     /// On a device, the imports that it has heard of since the export.
     pub fn heard_since(&self, session: &Session) -> Result<Vec<Notice>> {
         HeardImports::since(session, Ledger(self.ledger))
+    }
+
+    /// On a device, the height of a commit that is made on the export's mainline. It is 0 if that is not known.
+    pub fn next_height(&self, session: &Session) -> Result<u32> {
+        Ok(Slice::under(session, Ledger(self.ledger))?.map_or(0, |slice| slice.of.next_height))
     }
 
     /// Whether the export had all the commits of `ledger`.

@@ -129,6 +129,17 @@ impl Slice {
         Ok(Slice::numbered_in(nodes, ledger)?.map_or(0, |(number, _)| u64::from_be_bytes(number) + 1))
     }
 
+    /// How many of the device's slices were of mainlines that `root`, a ledger of its trail, has all of.
+    pub fn count_up_to(nodes: &dyn Nodes, ledger: Ledger, root: Hash) -> Result<u64> {
+        let trail = Slice::trail_in(nodes, ledger)?;
+        let from_root = trail.iter().rposition(|(_, it)| *it == root).map_or(&[][..], |at| &trail[at..]);
+        Ok(match from_root {
+            // A ledger from before the device's first slice has the number 0 too.
+            [] | [_, (0, _), ..] => 0,
+            [(number, _), ..] => number + 1,
+        })
+    }
+
     /// Refuses trees that have a key which the slice does not hold.
     pub fn require_keys_of(&self, nodes: &dyn Nodes, trees: impl IntoIterator<Item = Tree>) -> Result<()> {
         first_outside(nodes, trees, &self.coverage)?.map_or(Ok(()), |key| Err(key_not_held(&key)))

@@ -26,6 +26,10 @@ schema! {
     [imports]
     /// On a device: what other members' commits say of the files that they imported.
     HEARD_IMPORTS = "heard-imports/", CommitId => HeardImports, DeviceStanding;
+    /// Those of these commits that the device's mainline may have lost since.
+    LOST_IMPORTS = "lost-imports/", CommitId => (), DeviceStanding;
+    /// On a device: the height of the highest commit that was too old to be told of, when a range was new.
+    UNHEARD_IMPORTS = "unheard-imports", () => u32, DeviceStanding;
     /// What imports of exports have brought to each branch, in order.
     IMPORTS = "import/", imports::Place => imports::Returned, Derived, Wait;
     /// Word of each branch's imports, for its next commit to carry.

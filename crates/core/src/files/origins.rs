@@ -70,6 +70,12 @@ pub fn find(
                 origin.shown.as_ref().map_or(Ok(heard.clone()), |shown| shown.heard_since(session))?;
             notices.extend(later.into_iter().find(Notice::is_of_any_file).map(|notice| (id, notice)));
         }
+        for (&id, origin) in &origins {
+            // A stamp has no date, so another replica's export may be of any age.
+            let height = origin.shown.as_ref().map_or(Ok(0), |shown| shown.next_height(session))?;
+            let may_be_older = origin.is_of_this_fleet && HeardImports::may_lack_any_from(session, height)?;
+            notices.extend(may_be_older.then(|| (id, Notice::of_any_file())));
+        }
         notices.extend(heard.into_iter().filter_map(named));
         each_commit_to_search(session, head, &origins, |_, summary| {
             notices.extend(Notice::all_in(&summary).filter_map(named));

@@ -44,6 +44,8 @@ pub enum Doubt {
     UnknownBox,
     /// The cell has been imported before.
     ImportedBefore,
+    /// It may have been, in a commit that this device was not told of.
+    UnheardImports,
     /// It would settle a conflict whose sides the export did not show.
     UnseenSides,
 }
@@ -477,7 +479,14 @@ impl Judge<'_> {
                 state.is_conflict() && self.has_marks && edited == base && edited.as_ref() == current;
             return if repeats_provisional { Ok(()) } else { self.restate(key, state, outcome) };
         }
-        outcome.doubt = sifted.is_doubtful.then_some(Doubt::ImportedBefore);
+        let is_unheard = was_imported_elsewhere
+            && received.is_empty()
+            && origin.notices.iter().all(|notice| notice.is_of_any_file() || !notice.covers(key));
+        outcome.doubt = sifted.is_doubtful.then_some(if is_unheard {
+            Doubt::UnheardImports
+        } else {
+            Doubt::ImportedBefore
+        });
         // A write that only looks like this edit is no reason to leave it out, since that write may yet be reverted.
         let may_be_repeat = !received.is_empty() || was_imported_elsewhere;
         let meet = |base: &Option<Bytes>, edited: &Option<Bytes>| {

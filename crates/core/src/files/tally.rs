@@ -254,6 +254,10 @@ impl<'a> Tally<'a> {
                     "an edit from this export was saved before, and Larch cannot tell whether this file corrects it \
                      or is another copy, for"
                 }
+                Doubt::UnheardImports => {
+                    "this device has not heard of the fleet's oldest imports, so it cannot tell whether an edit from this \
+                     export was saved before (import it on a van), for"
+                }
                 Doubt::UnseenSides => "the export did not show the sides of the conflict on",
             };
             problem += &format!("\n  {cause} {}", keys.named().unwrap_or_default());

@@ -12,7 +12,6 @@ use super::old_rows::Compared;
 use super::parents::Offspring;
 use super::{Doubt, Edits, Stashed, WorkingCopy};
 use crate::Result;
-use crate::layer::quote;
 
 fn outline_of(value: Option<&Bytes>) -> Option<[u8; 16]> {
     Record::parse(value?)?
@@ -69,34 +68,19 @@ impl WorkingCopy {
         let parents: HashSet<_> = found.edits.iter().flat_map(|edit| &edit.parents).collect();
         let deleted = found.edits.iter().filter(|edit| edit.edited.is_none());
         let deleted = deleted.filter(|edit| !parents.contains(&edit.key) && !renamed.contains_key(&edit.key));
-        let (gone, replacing) = (deleted.clone().count(), deleted.filter(|edit| edit.doubt.is_none()));
-        // Nothing tells dropped features from those that a filter hid, or that a stopped program never wrote. But a program
-        // that leaves out just one has singled it out.
-        match Vec::from_iter(replacing.take(2))[..] {
-            _ if gone > 1 && !Bases(&self.file).number_at_least(2 * gone)? => {
-                found.suspect_deletions = Some("most of the working copy's features are gone".into());
-            }
-            [] => {}
-            _ if found.age.writing == Writing::InPlace => {}
-            [only] if !self.is_unfinished(&found.table.name)? => found.notes.push(format!(
-                "the layer was written again without {:?}, so that is deleted. If a filter hid it, run `larch undo`",
-                excerpt(only.key.as_bytes())
-            )),
-            _ => {
-                found.suspect_deletions = Some(format!(
-                    "the layer was written again without {gone} of its features, perhaps by a program that read only some, or was stopped"
-                ));
-            }
+        let (gone, replaced) = (deleted.clone().count(), deleted.clone().find(|edit| edit.doubt.is_none()));
+        if gone > 1 && !Bases(&self.file).number_at_least(2 * gone)? {
+            found.suspect_deletions = Some("most of the working copy's features are gone".into());
+        } else if let Some(first) = replaced.filter(|_| found.age.writing != Writing::InPlace) {
+            // Nothing tells dropped features from those that a filter hid, or that a stopped program never wrote.
+            let lacking = match gone {
+                1 => format!("{:?}", excerpt(first.key.as_bytes())),
+                _ => format!("{gone} of its features"),
+            };
+            found.suspect_deletions = Some(format!(
+                "the layer was written again without {lacking}, perhaps by a program that read only some, or was stopped"
+            ));
         }
         Ok(())
-    }
-
-    /// GDAL commits a large layer in parts, and records its extent only after the last.
-    fn is_unfinished(&self, layer: &str) -> Result<bool> {
-        let has_no_extent = "SELECT 1 FROM gpkg_contents WHERE table_name = ? AND min_x ISNULL";
-        let has_rows = format!("SELECT 1 FROM {}", quote(layer));
-        Ok(self.about.schema.geometry.is_some()
-            && self.file.prepare(has_no_extent)?.exists([layer])?
-            && self.file.prepare(&has_rows)?.exists([])?)
     }
 }

@@ -25,6 +25,8 @@ const MOST_WAITING: usize = 1000;
 const OLD_VALUES: &str = "=";
 /// The same, on a notice that tells a device of more imports than it could be sent.
 const ANY_FILE: &str = "*";
+/// The same, on one that tells a device that a new range's imports are left untold, up to the height of its commit.
+const OLDER_FILES: &str = "<";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Notice {
@@ -89,6 +91,14 @@ impl Notice {
 
     pub fn is_of_any_file(&self) -> bool {
         self.is_of(ANY_FILE)
+    }
+
+    pub fn of_older_files() -> Notice {
+        Notice { export: OLDER_FILES.into(), ..Notice::of_any_old_value() }
+    }
+
+    pub fn is_of_older_files(&self) -> bool {
+        self.is_of(OLDER_FILES)
     }
 
     /// What it is of.

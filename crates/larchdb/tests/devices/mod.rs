@@ -6,3 +6,4 @@ mod a_device_is_safe_by_every_route;
 pub(crate) mod a_device_keeps_in_step_by_bundles;
 mod a_device_says_what_it_lacks_in_every_interface;
 pub(crate) mod a_devices_commit_keeps_one_id;
+mod a_new_device_undoes_no_correction_with_an_old_file;

@@ -50,6 +50,17 @@ impl Work {
         self.try_checkin(CheckinOptions { force: true, dry_run: false }).unwrap()
     }
 
+    /// Forces a check-in that is refused only because the rewritten layer lacks `key`.
+    #[track_caller]
+    pub fn confirm_deleting(&self, key: &str) -> CheckedIn {
+        let refusal = self.try_checkin(CheckinOptions::default()).unwrap_err().to_string();
+        assert!(
+            refusal.contains(&format!("again without {key:?}")) && refusal.lines().count() == 1,
+            "{refusal}"
+        );
+        self.force()
+    }
+
     /// Leaves the branch and the file as a kill between the save and the refresh does.
     pub fn checkin_cut_short(&self) -> CheckedIn {
         self.sql("CREATE TRIGGER cut BEFORE UPDATE OF until ON gpkg_larch_bases BEGIN SELECT raise(FAIL, 'cut'); END");
@@ -342,7 +353,7 @@ fn a_join_supersedes_no_later_work_on_either_parent() {
 fn a_frame_that_lacks_another_frames_edits_makes_conflicts() {
     let (_dir, work) = six_lots();
     let (first, second) = (work.copied("first"), work.copied("second"));
-    work.write(first.set("b", "owner", "Wen").erase("d").draw("g")).checkin();
+    work.write(first.set("b", "owner", "Wen").erase("d").draw("g")).confirm_deleting("d");
     let done = work.write(&second).checkin();
     assert_eq!((done.saved.conflict_count(), done.joined), (3, vec!["b".into(), "d".into(), "g".into()]));
 }
@@ -355,8 +366,10 @@ fn a_feature_that_an_old_frame_added_can_be_renamed_after_a_kill() {
         work.branch.delete("b").unwrap();
         work.checkin();
         assert!(work.write(frame.draw("x")).checkin_cut_short().notes.concat().contains("not up to date"));
-        if is_by_the_frame { work.write(frame.set("x", "lot", "y")) } else { work.set("x", "lot", "y") }
-            .checkin();
+        match is_by_the_frame {
+            true => work.write(frame.set("x", "lot", "y")).confirm_deleting("x"),
+            false => work.set("x", "lot", "y").checkin(),
+        };
         // The frame's row never got a label, so nothing ties it to the old key.
         assert_eq!(
             work.keys(),
@@ -461,11 +474,11 @@ fn new_rows_excuse_only_the_deletions_that_they_succeed() {
 
 #[test]
 fn a_layer_that_was_only_partly_written_deletes_nothing() {
-    for (lacking, extent) in [(1001, ""), (1, "UPDATE gpkg_contents SET min_x = NULL")] {
+    for (lacking, named) in [(1001, "1001 of its features".into()), (1, format!("{:?}", key(2099)))] {
         let (_dir, depot) = depot_with((0..2100).map(|n| (key(n), lot(&key(n), "Ines", "wood"))));
         let work = Work::of(&depot, &Extent::default());
         work.write(work.copied("frame").sql(&format!("DELETE FROM work WHERE fid > 2100 - {lacking}")));
-        work.sql(extent).is_refused(&format!("without {lacking} of its features"));
+        work.is_refused(&format!("without {named}"));
     }
 }
 

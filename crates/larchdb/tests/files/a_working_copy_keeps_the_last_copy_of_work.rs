@@ -5,6 +5,7 @@ use larchdb::files::{Extent, IfStale, ImportOptions};
 use larchdb::{Choice, Coverage, Edit, KeyRange};
 
 use crate::devices::a_device_holds_only_its_ranges::device;
+use crate::devices::a_devices_commit_keeps_one_id::ROUTES;
 use crate::files::a_file_replaces_only_what_its_writer_saw::{export, fleet_with, read};
 use crate::files::a_working_copy_saves_just_its_edits::{Work, counts, lot, lots_in, six_lots};
 use crate::support::*;
@@ -71,8 +72,7 @@ fn a_layer_that_was_read_through_a_filter_deletes_nothing_unasked() {
     let (_dir, work) = six_lots();
     work.write(work.copied("frame").erase("c").erase("e")).is_refused("without 2 of its features");
     assert_eq!(counts(&work.force()), [0, 0, 2, 0]);
-    let notes = work.write(work.copied("frame").erase("a")).checkin().notes;
-    assert!(notes.iter().any(|note| note.contains("without \"a\", so that is deleted")), "{notes:?}");
+    assert_eq!(counts(&work.write(work.copied("frame").erase("a")).confirm_deleting("a")), [0, 0, 1, 0]);
 }
 
 #[test]
@@ -192,4 +192,40 @@ fn nor_does_it_remove_a_check_in_that_a_restored_depot_has_lost() {
     let work = Work { branch: home(&tablet), ..work };
     work.checkin();
     assert_eq!(lots_in(&work)["a"][0], "Buyer");
+}
+
+#[test]
+fn nor_one_that_it_had_heard_of_before_the_restore() {
+    for (sync, is_refreshed_there, is_lost) in itertools::iproduct!(ROUTES, [false, true], [true, false]) {
+        let fleet = fleet_with(["a", "b"]);
+        let (van, range) = (fleet.van("van-1"), KeyRange::from("a".."c"));
+        let tablet = device(&fleet, "tablet", &Coverage::from(range.clone()));
+        let back_up = || fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+        let early = is_lost.then(back_up);
+        let work = Work::of(&van, &Extent { range, ..Extent::default() });
+        work.set("a", "owner", "Buyer").checkin();
+        fleet.sync(&van);
+        work.checkin();
+        fleet.sync(&tablet);
+        let work = Work { branch: home(&tablet), ..work };
+        is_refreshed_there.then(|| work.checkin());
+        let restored = early.unwrap_or_else(back_up);
+        commit_edit(&home(&fleet.depot), Edit::put("other", "lost"));
+        fleet.sync(&tablet);
+
+        drop(fleet.served);
+        restored.confirm_members().unwrap();
+        for owner in ["Kofi", "Mara", "Wen"] {
+            commit_edit(&home(&restored), Edit::put("b", lot("b", owner, "wood")));
+        }
+        restored.integrate().unwrap();
+        (0..2).for_each(|_| _ = sync(&tablet, &restored));
+        assert_eq!(text(&main_of(&tablet), "b"), Some(lot("b", "Wen", "wood")));
+        work.checkin();
+        assert_eq!(lots_in(&work)["a"][0], "Buyer");
+        match is_lost {
+            true => Work { branch: home(&restored), ..work }.is_refused("shows work on \"a\""),
+            false => assert_eq!(lots_in(&work)["b"][0], "Wen"),
+        }
+    }
 }

@@ -175,14 +175,14 @@ fn old_rows_that_a_script_writes_back_undo_nobodys_work() {
             .unwrap();
         work.checkin();
         // A second frame would write the same rows as the last pass, so that keeps both sides.
-        for (usage, sides) in [("farm", 1), ("farm", 1), ("quarry", 2)] {
+        for (pass, (usage, sides)) in [("farm", 1), ("farm", 1), ("quarry", 2)].into_iter().enumerate() {
             work.sql(&format!(
                 "ATTACH '{}/held' AS held; UPDATE held.work SET use = '{usage}' WHERE lot = 'b';
                  DELETE FROM held.work WHERE lot = 'c'; {triggers}
                  DELETE FROM main.work; INSERT INTO main.work SELECT * FROM held.work",
                 dir.path().display()
             ));
-            let done = work.checkin();
+            let done = if pass == 0 { work.confirm_deleting("c") } else { work.checkin() };
             let expected = ["farm", "quarry"].map(|usage| Some(lot("b", owner, usage).into()));
             assert_eq!(states(&done.saved)[&b"b"[..]], expected[..sides]);
             assert_eq!(done.saved.conflict_count(), sides as u64 - 1);
@@ -262,7 +262,7 @@ fn a_feature_outside_the_range_or_the_box_is_never_deleted() {
     let done = work
         .sql(&copy("a", "y"))
         .sql("DROP TRIGGER larch_delete; DELETE FROM work WHERE lot = 'b'")
-        .checkin();
+        .confirm_deleting("p/b");
     assert_eq!(states(&done.saved).keys().collect_vec(), ["p/a", "p/c", "p/y", "p/z"]);
     let wider = at("y", "9").1.replace("\"wood\"", "5,\"view\":true");
     work.branch

@@ -185,7 +185,7 @@ pub fn save_and_refresh(
     let cursor = &shown.cursor;
     if options.dry_run {
         let version = branch.snapshot()?;
-        let copies = Copies::of(&edits, cursor, branch.name(), &version)?;
+        let copies = Copies::of(&edits, &shown, branch.name(), &version)?;
         copies.add_restored(&copy, &mut edits)?;
         let missing = missing_work::find((&copy, &edits), (&copies, options.force), branch, &version)?;
         let mut report = Plan::of(&edits, &copies, &missing, version.clone())?.report;
@@ -206,7 +206,7 @@ pub fn save_and_refresh(
     let resolving = branch.resolving();
     let mut edit = resolving.begin()?;
     let version = Snapshot::new(edit.session.clone(), edit.head.clone());
-    let copies = Copies::of(&edits, cursor, branch.name(), &version)?;
+    let copies = Copies::of(&edits, &shown, branch.name(), &version)?;
     copies.add_restored(&copy, &mut edits)?;
     let missing = missing_work::find((&copy, &edits), (&copies, options.force), branch, &version)?;
     let slips = slips::find((&edits, &shown, elsewhere.as_ref()), arrival, &missing, branch, &version)?;

@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 use itertools::Itertools;
 use larch_formats::fit::Receipt;
 use larch_formats::short_hash;
-use larch_geopackage::{Edit, Edits, Stashed, Token, WorkingCopy};
+use larch_geopackage::{Edit, Edits, Origin, Stashed, Token, WorkingCopy};
 use larch_history::imports::{HeardImports, Imports, Notice, Receipts};
 use larch_history::{Ledger, held};
 use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 use serde::{Deserialize, Serialize};
 
+use super::standing;
 use crate::replica::watch::resume::origin_in;
 use crate::tables::{CHECKINS, plain_record};
 use crate::{Error, Result, Snapshot, State};
@@ -60,8 +61,7 @@ pub struct Copies<'a> {
 }
 
 impl<'a> Copies<'a> {
-    /// `cursor` is that of the version which the file shows.
-    pub fn of(edits: &Edits, cursor: &str, branch: &'a str, version: &'a Snapshot) -> Result<Copies<'a>> {
+    pub fn of(edits: &Edits, origin: &Origin, branch: &'a str, version: &'a Snapshot) -> Result<Copies<'a>> {
         let (session, head, file) = (version.nodes(), version.head(), hex::encode(edits.file));
         let imports = Imports::of(session, branch);
         let (receipts, mut notices) = (imports.receipts(&file)?, Vec::new());
@@ -76,8 +76,10 @@ impl<'a> Copies<'a> {
                     || names.any(|(receipts, name)| notice.is_of(name) && !receipts.include(notice))
             };
             notices.extend(imports.waiting_notices()?.into_notices().filter(is_news));
-            let shown = origin_in(session, cursor)?.map_or(Ledger::default(), |(it, _)| it.ledger);
+            let shown = origin_in(session, &origin.cursor)?.map_or(Ledger::default(), |(it, _)| it.ledger);
             notices.extend(HeardImports::since(session, shown)?.into_iter().filter(is_news));
+            let may_be_older = HeardImports::may_lack_any_from(session, standing::next_height(origin))?;
+            notices.extend(may_be_older.then(Notice::of_any_file));
             let pending = head.pending(session, &[])?.into_iter();
             let pending = pending.map(|id| Ok(held(session, id)?.commit.summary));
             for summary in pending.chain(head.mainline.ledger.gained_since(session, shown).map_ok(|it| it.1))

@@ -66,7 +66,7 @@ pub fn find(
             advice: "Empty larch_key to give it the second. To give it the first",
         }),
         found.suspect_cells.clone().map(|problem| Slip { problem, advice: "If those edits are meant" }),
-        found.suspect_deletions.clone().map(|problem| Slip { problem, advice: "If they are to be deleted" }),
+        found.suspect_deletions.clone().map(|problem| Slip { problem, advice: "To delete what it lacks" }),
     ];
     Ok(slips.into_iter().flatten().collect())
 }

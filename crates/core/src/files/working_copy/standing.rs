@@ -6,7 +6,7 @@ use itertools::Itertools;
 use larch_formats::short_hash;
 use larch_geopackage::Origin;
 use larch_history::imports::{HeardImports, Imports, Notice};
-use larch_history::{CommitId, Ledger, Slice, Summary, held};
+use larch_history::{CommitId, Slice, Summary, Whole, held};
 use larch_records::names;
 use larch_tree::KeyRange;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ pub struct Standing {
     branch: String,
     /// How many commits the fleet's mainline had.
     merged: u64,
-    /// The last of those, and the newest that it lacked.
+    /// Some of those that a restore would lose first, and then the newest that it lacked.
     newest: Vec<CommitId>,
     /// The least height of a commit that holds its saves, if some were in none.
     saves_height: Option<u32>,
@@ -44,6 +44,9 @@ pub struct Standing {
     last_check_in: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     kept: Vec<Kept>,
+    /// Of a commit that is made on its mainline.
+    #[serde(default)]
+    next_height: u32,
 }
 
 /// Rows that a device has left as they were.
@@ -87,9 +90,11 @@ impl Suspects {
     }
 }
 
-fn merged_commits(version: &Snapshot) -> Result<u64> {
-    let ledger = version.head().mainline.ledger;
-    Ok(Slice::under(version.nodes(), ledger)?.map_or(ledger.len(), |slice| slice.of.commits))
+/// The fleet's mainline, of which a device has only a slice.
+fn whole_of(version: &Snapshot) -> Result<Whole> {
+    let (session, mainline) = (version.nodes(), version.head().mainline);
+    Slice::under(session, mainline.ledger)?
+        .map_or_else(|| Whole::describing(session, mainline), |it| Ok(it.of))
 }
 
 /// What a file that shows `version` records of it. It may have been `checked_in_as` some name, and have `kept` rows.
@@ -103,6 +108,11 @@ pub fn origin(
     let ledger = head.mainline.ledger;
     let last = ledger.len().checked_sub(1).map(|rank| ledger.at_rank(session, rank)).transpose()?.flatten();
     let last = last.map(|(id, _)| id).filter(|id| *id != Slice::ENTRY);
+    // A device lists only its own commits, but has heard of others' check-ins.
+    let own_check_in = |notice: &Notice| checked_in_as.as_ref().is_some_and(|name| notice.is_of(name));
+    let heard =
+        [HeardImports::last_merged(session, |_| true)?, HeardImports::last_merged(session, own_check_in)?];
+    let whole = whole_of(version)?;
     let mut waiting = Imports::of(&replica.session()?, branch.name()).waiting_notices()?.into_notices();
     // A branch may show a newer mainline than the one that its saves will be committed on.
     let stint_start = tables::STINT_STARTS.get(session, &branch.name().into())?;
@@ -115,8 +125,13 @@ pub fn origin(
         checked_in_as: checked_in_as.filter(|name| waiting.any(|notice| notice.is_of(name))),
         member: replica.name().into(),
         branch: branch.name().into(),
-        merged: merged_commits(version)?,
-        newest: last.into_iter().chain(head.tips.iter().copied()).collect(),
+        merged: whole.commits,
+        next_height: whole.next_height,
+        newest: last
+            .into_iter()
+            .chain(heard.into_iter().flatten().dedup())
+            .chain(head.tips.iter().copied())
+            .collect(),
         saves_height: head
             .has_saves()
             .then(|| base.mainline.ledger.next_height(session, &base.tips))
@@ -132,6 +147,11 @@ pub fn origin(
 pub fn checked_in_as(origin: &Origin) -> Option<String> {
     let shown = Standing::deserialize(&origin.standing).ok()?;
     shown.checked_in_as.or(shown.last_check_in)
+}
+
+/// That of the file's next check-in, on a replica that is not behind it. It is 0 if the file does not say.
+pub fn next_height(origin: &Origin) -> u32 {
+    Standing::deserialize(&origin.standing).map_or(0, |it| it.next_height)
 }
 
 pub fn has_kept_rows(origin: &Origin) -> bool {
@@ -209,8 +229,14 @@ impl Standing {
         let slice = Slice::under(session, head.mainline.ledger)?;
         let (last, tips) =
             self.newest.split_at(self.tips.map_or(0, |it| self.newest.len().saturating_sub(it)));
-        if merged_commits(version)? < self.merged || slice.is_none() && !lacking(version, last)?.is_empty() {
+        if whole_of(version)?.commits < self.merged || slice.is_none() && !lacking(version, last)?.is_empty()
+        {
             return Ok(Some((Suspects::default(), false)));
+        }
+        for &id in last {
+            if HeardImports::may_be_lost(session, id)? {
+                return Ok(Some((Suspects::default(), true)));
+            }
         }
         let (is_own, mut absent) = (self.is_of(branch, version)?, Vec::new());
         for id in lacking(version, tips)? {
@@ -271,7 +297,7 @@ impl Standing {
 }
 
 fn is_among_notices(file: &str, version: &Snapshot) -> Result<bool> {
-    Ok(HeardImports::since(version.nodes(), Ledger::default())?.iter().any(|notice| notice.is_of(file)))
+    Ok(HeardImports::last_merged(version.nodes(), |notice| notice.is_of(file))?.is_some())
 }
 
 /// Whether a device knows of a check-in of that file, its own or another member's.

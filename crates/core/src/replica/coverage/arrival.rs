@@ -68,7 +68,7 @@ impl SliceArrival {
         };
         super::twin::update(session, batch, old.ledger, new.ledger)?;
         self.returned.iter().for_each(|held| Commits::store(batch, held));
-        HeardImports::store(session, batch, old.ledger, self.imports)?;
+        HeardImports::store(session, batch, (old.ledger, self.trail_ends), self.imports)?;
         SliceDeletions::store(session, batch, &self.slice.coverage, self.deletions)?;
         crate::tables::SEALED_IN_FLEET.set(batch, &(), &self.last_sealed);
         let retained = device.retain(session, batch, old, new)?;

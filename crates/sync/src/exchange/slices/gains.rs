@@ -65,10 +65,14 @@ impl Cutter<'_> {
         }
         let untold = self.note_imports(session, &keys, importers.into_iter().rev().map(Ok), &mut gains)?;
         gains.imports.extend(untold.map(|id| (id, vec![Notice::of_any_file()])));
-        let added = held.map_or(keys.clone(), |held| keys.without(held));
+        // A device that has just been upgraded from Larch 0.3 has heard of none.
+        let added = held.filter(|_| !ask.lacks_a_trail).map_or(keys.clone(), |held| keys.without(held));
         if !added.is_empty() {
-            let all = new.commits(session, &[]).rev().take(MOST_SEARCHED);
-            self.note_imports(session, &added, all.filter_ok(|(_, it)| Notice::any_in(it)), &mut gains)?;
+            let mut all = new.commits(session, &[]).rev();
+            let importers = all.by_ref().take(MOST_SEARCHED).filter_ok(|(_, it)| Notice::any_in(it));
+            let untold = self.note_imports(session, &added, importers, &mut gains)?;
+            let untold = untold.or(all.next().transpose()?.map(|(id, _)| id));
+            gains.imports.extend(untold.map(|id| (id, vec![Notice::of_older_files()])));
         }
         Ok(gains)
     }
