@@ -32,6 +32,7 @@ take_on! {
     SCRUB: () => Scrub;
 
     [sync::device]
+    BEGUN_SLICE: () => crate::sync::device::Begun;
     FUTILE_WAIT: () => u64;
 
     [bundle::ledgers]

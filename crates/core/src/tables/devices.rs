@@ -8,7 +8,7 @@ use crate::replica::coverage::{Access, Hitch, Pin, Sought, StandIn, SureSight, T
 
 schema! {
     [replica::coverage]
-    /// On a restored device: its commits that a slice listed and its server could not give, with its ledger before that.
+    /// On a restored device: its commits that a slice listed and that have yet to come, with its ledger before that.
     UNRETURNED = "unreturned/", CommitId => KeptLedger, DeviceDerived, Drop;
     /// On a device that is to become a full van.
     WIDENING = "widening", () => (), DeviceStanding;
@@ -36,6 +36,8 @@ schema! {
     INVITED_LIMITS = "invited-limits/", Hash => Access, Grant;
 
     [above]
+    /// On a device: the offer of a slice whose delta it is downloading.
+    BEGUN_SLICE = "begun-slice", () => Opaque, DeviceDerived;
     /// On a device: the last wait to be current that it cannot end, since it reaches only a van.
     FUTILE_WAIT = "futile-wait", () => u64, DeviceDerived;
     /// On a depot: those that another depot's last bundle asked for, by its name.

@@ -10,6 +10,7 @@ mod base;
 mod copies;
 mod head_start;
 pub mod replaced;
+pub mod reversal;
 pub mod saves;
 mod two_legs;
 

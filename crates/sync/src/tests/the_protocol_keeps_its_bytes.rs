@@ -91,7 +91,9 @@ fn device_calls() -> Vec<device::Call> {
         filled!(NextPart { held }),
         filled!(HasLedger { root }),
         filled!(Holds { held }),
-        filled!(TakeBack { commit, after }),
+        filled!(TakeBack { commits, after }),
+        filled!(HasParcel { parcel }),
+        filled!(Mend { held }),
         filled!(Covers { ledger }),
     ]
 }

@@ -13,7 +13,7 @@ use super::{LedgerSearch, SureSight};
 use crate::replica::advancing::LONGEST_LOST_CHAIN;
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::copies::life;
-use crate::replica::{commit_if_any, current, inbox};
+use crate::replica::{current, inbox};
 use crate::tables::{COMMITS, INBOX, LEDGERS};
 use crate::{Error, Replica, Result};
 
@@ -120,7 +120,8 @@ pub fn with_its_ledger(session: &Session, held: &HeldCommit) -> Result<Option<He
 
 /// Ends every wait for a footing that is lost.
 pub fn make_up_for_footings(depot: &Replica) -> Result<()> {
-    place_strays(depot)?;
+    place_strays(depot, INBOX.keys(&depot.session()?)?)?;
+    SureSight::forget_spent(&depot.session()?)?;
     write_off_lost_footings(depot)
 }
 
@@ -161,11 +162,11 @@ fn write_off_lost_footings(depot: &Replica) -> Result<()> {
     Gate::keep(depot, session, Batch::default(), &[write_off])
 }
 
-/// Gives each stray its ledger, which the other depots are asked for, or a footing once that is lost.
-fn place_strays(depot: &Replica) -> Result<()> {
-    let (session, mut placed, mut batch) = (&depot.session()?, Vec::new(), Batch::default());
+/// Gives each stray among `commits` its ledger, which the other depots are asked for, or a footing once that is lost.
+pub fn place_strays(depot: &Replica, commits: impl IntoIterator<Item = CommitId>) -> Result<()> {
+    let (session, mut placed) = (&depot.session()?, Vec::new());
     let (search, mut lost_since) = (LedgerSearch { depot, session }, BTreeMap::new());
-    for id in INBOX.keys(session)? {
+    for id in commits {
         let Some(held) = stray(session, id)? else { continue };
         let next = with_its_ledger(session, &held).and_then(|whole| {
             if whole.is_some() {
@@ -181,8 +182,7 @@ fn place_strays(depot: &Replica) -> Result<()> {
             next => placed.extend(next?),
         }
     }
-    SureSight::forget_spent(session, &mut batch)?;
-    if placed.is_empty() { commit_if_any(session, batch) } else { Gate::keep(depot, session, batch, &placed) }
+    if placed.is_empty() { Ok(()) } else { Gate::keep(depot, session, Batch::default(), &placed) }
 }
 
 /// The commit to store for a stray whose ledger has been lost `since` then. Only the depot that its device came to knows

@@ -21,7 +21,7 @@ pub use self::access::Access;
 pub use self::arrival::{SliceArrival, await_return, store_returned};
 pub(crate) use self::bounds::Bounds;
 pub use self::footings::{
-    awaits_only_footings, footing_for, has_footing, has_strays, make_up_for_footings, stray,
+    awaits_only_footings, footing_for, has_footing, has_strays, make_up_for_footings, place_strays, stray,
 };
 pub(crate) use self::footings::{is_only_about_footings, with_its_ledger};
 pub use self::hitch::Hitch;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LedgerSearch, stray};
 use crate::Result;
+use crate::replica::commit_if_any;
 use crate::tables::{SURE_SIGHTS, plain_record};
 
 plain_record!(SureSight);
@@ -56,17 +57,18 @@ impl SureSight {
         SURE_SIGHTS.set(batch, &id, self);
     }
 
-    pub(super) fn of(session: &Session, id: CommitId) -> Result<Option<SureSight>> {
+    pub fn of(session: &Session, id: CommitId) -> Result<Option<SureSight>> {
         SURE_SIGHTS.get(session, &id)
     }
 
     /// Drops those of the commits that have got their ledgers or their footings.
-    pub(super) fn forget_spent(session: &Session, batch: &mut Batch) -> Result<()> {
+    pub(super) fn forget_spent(session: &Session) -> Result<()> {
+        let mut batch = Batch::default();
         for id in SURE_SIGHTS.keys(session)? {
             if stray(session, id)?.is_none() {
-                SURE_SIGHTS.remove(batch, &id);
+                SURE_SIGHTS.remove(&mut batch, &id);
             }
         }
-        Ok(())
+        commit_if_any(session, batch)
     }
 }

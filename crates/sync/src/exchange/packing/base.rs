@@ -5,6 +5,7 @@ use larch_core::replica::{before_losses, retained};
 use larch_history::{Change, HeldCommit, Mainline, MainlineId, Retained, Update, Version};
 use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
+use larch_tree::Tree;
 
 use super::replaced::replaced;
 use crate::exchange::Exchange;
@@ -37,13 +38,24 @@ pub fn is_worth_decoding_for_others(session: &Session, held: &HeldCommit) -> boo
 /// The mainline whose values the commit brings back, as a revert or a restore does. It is one from before a large loss,
 /// or the commit's own if the loss may be in its parents.
 pub fn restored_from(session: &Session, held: &HeldCommit) -> Result<Option<MainlineId>> {
-    const SAMPLES: u64 = 64;
-    /// Picking old and new values apart names each key twice, which pays once this share of them comes back.
-    const LEAST_SHARE: usize = 8;
-    let (mut sources, Change { before, after }) = (before_losses(session)?, held.change);
+    let mut sources = before_losses(session)?;
     if !held.commit.parents.is_empty() {
         sources.extend(retained(session, held.commit.mainline)?);
     }
+    Ok(best_source(session, held, sources, |it| it.version.contents)?.map(|it| it.id()))
+}
+
+/// The source whose `contents` have most of the commit's new values, if picking them from there pays.
+pub(super) fn best_source<T>(
+    session: &Session,
+    held: &HeldCommit,
+    sources: Vec<T>,
+    contents: impl Fn(&T) -> Tree,
+) -> Result<Option<T>> {
+    const SAMPLES: u64 = 64;
+    /// Picking old and new values apart names each key twice, which pays once this share of them comes back.
+    const LEAST_SHARE: usize = 8;
+    let Change { before, after } = held.change;
     if sources.is_empty() {
         return Ok(None);
     }
@@ -54,11 +66,11 @@ pub fn restored_from(session: &Session, held: &HeldCommit) -> Result<Option<Main
     let changed = Vec::from_iter((0..keys.len()).filter(|&at| !is_same(&old[at], &new[at])));
     let mut best = (changed.len() / LEAST_SHARE, None);
     for source in sources {
-        let kept = source.version.contents.get_many_unloaded(session, &keys)?;
+        let kept = contents(&source).get_many_unloaded(session, &keys)?;
         let restored = changed.iter().filter(|&&at| is_same(&kept[at], &new[at])).count();
         // The values that do not come back may be much further from the source's than from those that they replace.
         if restored > best.0 && patch_bytes(&kept, &new)? < patch_bytes(&old, &new)? {
-            best = (restored, Some(source.id()));
+            best = (restored, Some(source));
         }
     }
     Ok(best.1)

@@ -18,7 +18,7 @@ use larch_trust::Certificate;
 use super::evidence::Evidence;
 use super::gains::Gains;
 use super::{Answer, Ask, Held, Leaving, Offer, RecentCommits, SliceName, is_of_own_mainline};
-use crate::tables::{COMMITS, HEAD};
+use crate::tables::{COMMITS, HEAD, INBOX};
 use crate::{Access, Error, Replica, Result};
 
 /// Cutting a range afresh writes about as many nodes as editing so many keys.
@@ -240,13 +240,18 @@ impl Cutter<'_> {
         let unmerged = |commits: &[CommitId]| -> Result<Vec<_>> {
             commits.iter().map(|&id| Ok((!new.has_merged(session, id)?).then_some(id))).flatten_ok().collect()
         };
-        if !unmerged(&leaving.kept)?.is_empty() {
-            return Ok(None);
+        let mut written_off = unmerged(&leaving.kept)?;
+        for &id in &written_off {
+            // One that stays written off though it was offered again is barred, and will not merge.
+            if !new.has_written_off(session, id)? || INBOX.has(session, &id)? {
+                return Ok(None);
+            }
         }
+        written_off.extend(unmerged(&leaving.dropped)?);
         let shared = self.search(session).newest_covered(&leaving.trail)?;
         let is_kept = shared.difference(session, new)?.written_off.is_empty();
         let trail_ends = Some(if is_kept { shared } else { Ledger::default() }.hash());
-        Ok(Some(Passage { written_off: unmerged(&leaving.dropped)?, trail_ends }))
+        Ok(Some(Passage { written_off, trail_ends }))
     }
 
     /// Refuses a commit that the device cannot have made.

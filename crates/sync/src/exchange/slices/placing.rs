@@ -142,9 +142,10 @@ impl Placer {
     }
 }
 
-/// Whether a server needs the commit from its device.
+/// Whether a server needs the commit from its device, or needs to hear what it had seen.
 pub fn is_lacking(session: &Session, id: CommitId) -> Result<bool> {
-    Ok(!Commits::read(session)?.state(id)?.is_admitted() || stray(session, id)?.is_some())
+    Ok(!Commits::read(session)?.state(id)?.is_admitted()
+        || stray(session, id)?.is_some() && SureSight::of(session, id)?.is_none())
 }
 
 impl Cutter<'_> {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_core::replica::Lock;
 use larch_core::replica::coverage::DeviceStanding;
+use larch_core::replica::{Lock, commit_if_any};
 use larch_history::{Commit, CommitId, Footing, HeldCommit, KeptLedger, Ledger, Slice, Whole};
 use larch_store::{Batch, Session};
 use larch_tree::{Coverage, Edit, Hash};
@@ -61,16 +61,16 @@ impl Cutter<'_> {
         commits: impl IntoIterator<Item = CommitId>,
         mut after: Hash,
     ) -> Result<Vec<(Returned, HeldCommit)>> {
-        let give = |id| Ok(self.give_back(session, id, after)?.inspect(|(it, _)| after = it.step.to));
-        commits.into_iter().map(give).flatten_ok().collect()
+        commits.into_iter().map(|id| self.give_back(session, id, &mut after)).flatten_ok().collect()
     }
 
-    /// `None` unless the commit is here, is the device's own, and has only keys that the device may still read.
+    /// `None` unless the commit is here, is the device's own, and has only keys that the device may still read. It moves
+    /// `after` on to the ledger that the next commit is compared with.
     pub fn give_back(
         &self,
         session: &Session,
         id: CommitId,
-        after: Hash,
+        after: &mut Hash,
     ) -> Result<Option<(Returned, HeldCommit)>> {
         let name = self.device.name();
         let Some(held) = COMMITS.get(session, &id)?.filter(|it| it.author() == name && !it.commit.bulk)
@@ -88,7 +88,7 @@ impl Cutter<'_> {
                 .collect()
         };
         let Some(seen) = self.seen_by(session, &held)? else { return Ok(None) };
-        let known = self.ledger_here(session, after)?;
+        let known = self.ledger_here(session, *after)?;
         let before = known.unwrap_or_default();
         let goes_on = known.is_some() && before.gained_since(session, seen).next().transpose()?.is_none();
         let step = Step {
@@ -99,6 +99,7 @@ impl Cutter<'_> {
             gained: own(seen, before)?,
             lost: own(before, seen)?,
         };
+        *after = step.to;
         Ok(Some((Returned { commit: held.commit.clone(), signature: held.signature, step }, held)))
     }
 
@@ -151,7 +152,7 @@ impl Homecoming {
         })
     }
 
-    /// For the commits that earlier servers listed and could not give.
+    /// For the commits that slices have listed, and that have yet to come.
     pub fn overdue(standing: &DeviceStanding) -> Result<Homecoming> {
         let (session, mut overdue) = (&standing.session, Homecoming::of(standing, BTreeMap::new())?);
         for item in UNRETURNED.all(session) {
@@ -172,21 +173,20 @@ impl Homecoming {
     }
 
     /// Stores the overdue commits that have come. The caller's session keeps their trees.
-    pub fn store(self, device: &Replica) -> Result<()> {
+    pub fn store(&mut self, device: &Replica) -> Result<()> {
         if self.commits.is_empty() {
             return Ok(());
         }
         let _turn = device.lock(Lock::Mainline)?;
-        let session = device.session()?;
-        for held in &self.commits {
+        let (session, mut batch) = (device.session()?, Batch::default());
+        for held in self.commits.drain(..) {
             // Another process may have been first, or made this a full van.
             if UNRETURNED.has(&session, &held.id)? {
-                let mut batch = Batch::default();
-                larch_core::replica::coverage::store_returned(&mut batch, held);
-                session.commit(batch)?;
+                larch_core::replica::coverage::store_returned(&mut batch, &held);
+                batch.take_if_long().map_or(Ok(()), |part| session.commit(part))?;
             }
         }
-        Ok(())
+        commit_if_any(&session, batch)
     }
 
     pub fn take(

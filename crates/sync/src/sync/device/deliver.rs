@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use larch_core::replica::Underway;
 use larch_core::replica::coverage::{DeviceStanding, share_originals};
+use larch_core::replica::undo::Tip;
 use larch_history::{CommitId, HeldCommit};
 use larch_net::Link;
 use larch_records::encoding::encode;
@@ -13,7 +14,7 @@ use larch_trust::Certificate;
 
 use super::Device;
 use super::message::{Call, Delivery, Held, Lacking, Load};
-use crate::exchange::packing::blocks_of;
+use crate::exchange::packing::{blocks_of, reversal};
 use crate::exchange::runs::{Common, MOST_COMMITS, Run, may_be_small};
 use crate::exchange::slices::Witness;
 use crate::sync::link::peer::Peer;
@@ -26,6 +27,8 @@ const MOST_IN_A_CALL: usize = 64;
 const MOST_BYTES_IN_A_CALL: usize = 64 << 10;
 /// So many commits cost less to send twice than a round trip to ask whether the server has their base.
 const FEW: usize = 4;
+/// A large commit is compared with so many earlier ones, in case it takes one of them back.
+const MOST_SOURCES: usize = 16;
 
 /// What became of the commits that were offered.
 #[derive(Clone, Default)]
@@ -125,7 +128,11 @@ impl Device {
                 self.work(move |device| packing.next_call(device).map(|it| (it, packing))).await?;
             if !sent.is_empty() {
                 let call = Call::Deliver { base: packing.base.as_ref().map(Held::name), commits };
-                match call.about::<Option<BTreeSet<CommitId>>>(packing.base.clone(), server).await? {
+                let answer = call.about::<Option<BTreeSet<CommitId>>>(packing.base.clone(), server).await;
+                if server.is_depot() && answer.as_ref().is_err_and(is_a_refusal) {
+                    self.work(|device| Tip::note_refused(&device.replica)).await;
+                }
+                match answer? {
                     Some(untaken) => {
                         so_far.taken.extend(&sent - &untaken);
                         packing.stranded.extend(&sent & &untaken);
@@ -150,6 +157,11 @@ impl Device {
     }
 }
 
+/// Whether the server has said that it could not store a delivery.
+pub(super) fn is_a_refusal(error: &Error) -> bool {
+    matches!(error, Error::Net(larch_net::Error::Refused(_)))
+}
+
 /// The small commits that no server is known to hold. They go without an offer.
 fn never_sent(DeviceStanding { session, outgoing, .. }: &DeviceStanding) -> Result<BTreeSet<CommitId>> {
     let (holders, mut found) = (Underway::read(session)?.holders, BTreeSet::new());
@@ -171,8 +183,19 @@ struct Packing {
 }
 
 impl Packing {
-    /// Encodes the first commits that are left, enough for one call.
+    /// Encodes the first commits that are left, enough for one call. They go whole if the slice is damaged.
     fn next_call(&mut self, device: &Device) -> Result<(BTreeSet<CommitId>, Vec<Delivery>)> {
+        let left = self.left.clone();
+        match self.pack_a_call(device) {
+            Err(error) if error.is_on_this_disk() && self.base.take().is_some() => {
+                self.left = left;
+                self.pack_a_call(device)
+            }
+            packed => packed,
+        }
+    }
+
+    fn pack_a_call(&mut self, device: &Device) -> Result<(BTreeSet<CommitId>, Vec<Delivery>)> {
         let standing = self.standing.clone();
         let (session, replica) = (&standing.session, &device.replica);
         // From here on their merges are final. One that was undone since the round began must not go.
@@ -201,18 +224,38 @@ impl Packing {
                 bytes += run.bytes() + encode(&seen).len();
                 Delivery::Run { run, seen }
             } else {
-                let blocks = || blocks_of(session, base, first);
+                let reversed = self.reversed_by(first)?;
+                let blocks = || match &reversed {
+                    Some(earlier) => reversal::blocks(session, earlier.change, first).map(Either::Left),
+                    None => blocks_of(session, base, first).map(Either::Right),
+                };
                 let change = match Load::pack(device, blocks()?) {
                     Err(error) if error.is_full_disk() => Load::in_memory(device, blocks()?)?,
                     packed => packed?,
                 };
                 bytes += change.bytes() as usize;
                 let (commit, signature) = (first.commit.clone().into(), first.signature);
-                Delivery::Alone { commit, signature, change, seen: seen.pop() }
+                Delivery::Alone {
+                    commit,
+                    signature,
+                    change,
+                    reverses: reversed.map(|it| it.id),
+                    seen: seen.pop(),
+                }
             });
             sent.extend(commits.iter().filter_map(|held| self.left.take(&held.id)));
         }
         Ok((sent, packed))
+    }
+
+    /// The recent commit whose old values `held` brings back, as an undo or a revert does.
+    fn reversed_by(&self, held: &HeldCommit) -> Result<Option<HeldCommit>> {
+        let standing = &self.standing;
+        let recent = &standing.last_merged(MOST_SOURCES)? | &standing.outgoing;
+        // A server that has lacked a base gets no other.
+        let earlier = recent.range(..held.id).rev().take(MOST_SOURCES).filter(|_| self.base.is_some());
+        let earlier = earlier.filter_map(|id| COMMITS.get(&standing.session, id).transpose());
+        reversal::best_among(&standing.session, held, earlier.try_collect()?)
     }
 
     /// The first that are left and can go, as many as one run could have.

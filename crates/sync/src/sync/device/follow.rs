@@ -48,6 +48,18 @@ impl Following<'_> {
         device.until(Some(server), |view| (is_best() && is_due(view)).then_some(())).await
     }
 
+    /// Says whether the saves in `view` are now in commits. Earlier commits must go even if this disk cannot seal those,
+    /// which the task that tends the branch reports.
+    async fn seal(&self, view: &View) -> Result<bool> {
+        if !view.has_saves() {
+            return Ok(true);
+        }
+        match self.device.update_branch_unless_held(true).await {
+            Err(error) if error.is_own_fault() => Ok(false),
+            sealed => sealed,
+        }
+    }
+
     async fn keep_taking_slices(&self) -> Result<Infallible> {
         let Following { device, server, .. } = *self;
         let (mut looked_at, mut last_round, mut is_sealed) = (None, None, false);
@@ -76,7 +88,7 @@ impl Following<'_> {
             if has_news || last_round != wishes || !is_taken || is_pushed && is_awaited {
                 let is_newly_awaited = last_round.is_none_or(|(tickets, _)| tickets != view.tickets.taken());
                 if is_newly_awaited || !view.has_saves() {
-                    is_sealed = !view.has_saves() || device.update_branch_unless_held(true).await?;
+                    is_sealed = self.seal(&view).await?;
                 }
                 last_round = wishes;
                 self.round(view.tickets, is_sealed).await?;
@@ -117,8 +129,7 @@ impl Following<'_> {
             self.until(|view| has_new_commit(view) || new_wait(view).is_some()).await;
             let view = device.view();
             let ticket = new_wait(&view);
-            let is_sealed =
-                ticket.is_some() && (!view.has_saves() || device.update_branch_unless_held(true).await?);
+            let is_sealed = ticket.is_some() && self.seal(&view).await?;
             let owed = BTreeSet::from_iter(device.view().inbox.keys().copied());
             self.offered.lock().clone_from(&owed);
             let standing = device.standing().await?;

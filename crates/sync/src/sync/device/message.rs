@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use larch_history::{Commit, CommitId};
 use larch_records::encoding::{decode, encode};
 use larch_records::tagged;
+use larch_transfer::Parcel;
 use larch_tree::{Coverage, Hash};
 use larch_trust::{Refusal, Signature};
 use serde::de::DeserializeOwned;
@@ -23,7 +24,7 @@ tagged! {
         160 => Offer { 1 => held: Option<SliceName>, 2 => commits: BTreeSet<CommitId>, 3 => if_sought: bool, 300 => has_more: bool },
         /// The commits ascend, and are patched against `base`, if any. Answer: `Option<BTreeSet<CommitId>>`, those
         /// that the server could not take, for want of the ledger that they or their parents name. The rest are durable
-        /// there. `None` if it lacks the base.
+        /// there. `None` if it lacks the base, or a commit that one of them reverses.
         161 => Deliver { 1 => base: Option<SliceName>, 2 => commits: Vec<Delivery> },
         /// Answer: `Answer`. The `ask` has no `held` of its own.
         162 => Slice { 1 => ask: Box<Ask>, 2 => held: Option<SliceName> },
@@ -33,8 +34,12 @@ tagged! {
         164 => HasLedger { 1 => root: Hash },
         /// Spells out a name. A call with one that the server does not know is answered with no bytes. Answer: `()`.
         165 => Holds { 1 => held: Held },
-        /// From a device that was restored. Answer: `Option<(Returned, Load)>`, that commit of its own.
-        167 => TakeBack { 1 => commit: CommitId, 2 => after: Hash },
+        /// From a device that was restored. Answer: `Vec<Option<(Returned, Load)>>`, for the first few of those commits.
+        167 => TakeBack { 1 => commits: Vec<CommitId>, 2 => after: Hash },
+        /// Answer: `bool`, whether the server still has a delta that it offered.
+        168 => HasParcel { 1 => parcel: Parcel },
+        /// From a damaged device, which then asks for nodes of that slice. Answer: `()`.
+        169 => Mend { 1 => held: Held },
         /// Answer: `bool`, whether the server's mainline has merged every commit of that ledger.
         320 => Covers { 1 => ledger: Hash },
     }
@@ -50,11 +55,21 @@ tagged! {
     }
 }
 
-/// `seen` is for a depot that may lack the commits' ledgers.
+/// `seen` is for a depot that may lack the commits' ledgers. A change that `reverses` an earlier commit of the device's
+/// is patched against that, and not against the base.
 #[derive(Serialize, Deserialize)]
 pub enum Delivery {
-    Run { run: Run, seen: Vec<Seen> },
-    Alone { commit: Box<Commit>, signature: Signature, change: Load, seen: Option<Seen> },
+    Run {
+        run: Run,
+        seen: Vec<Seen>,
+    },
+    Alone {
+        commit: Box<Commit>,
+        signature: Signature,
+        change: Load,
+        reverses: Option<CommitId>,
+        seen: Option<Seen>,
+    },
 }
 
 impl Call {
@@ -65,6 +80,8 @@ impl Call {
             | Call::HasLedger { .. }
             | Call::Holds { .. }
             | Call::TakeBack { .. }
+            | Call::HasParcel { .. }
+            | Call::Mend { .. }
             | Call::Covers { .. } => None,
         }
     }

@@ -7,6 +7,7 @@
 mod attend;
 mod deliver;
 mod follow;
+mod mend;
 pub(crate) mod message;
 mod receipts;
 mod receive;
@@ -19,6 +20,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+pub(crate) use self::receive::Begun;
 use self::serving::Serving;
 use crate::sync::Node;
 use crate::sync::link::announce::Telling;

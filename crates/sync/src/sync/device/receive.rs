@@ -1,18 +1,82 @@
 //! Getting and checking the slice that a server has offered.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use larch_core::replica::coverage::DeviceStanding;
 use larch_history::Version;
-use larch_store::Session;
+use larch_records::encoding::{decode, encode};
+use larch_store::{Batch, Session};
+use serde::{Deserialize, Serialize};
 
 use super::Device;
-use super::message::{Ask, Call, Load, Offer};
+use super::message::{Ask, Call, Held, Load, Offer};
 use crate::exchange::slices::{Homecoming, Returned};
 use crate::sync::link::peer::Peer;
+use crate::tables::{BEGUN_SLICE, plain_record};
 use crate::{Error, Result};
 
+/// A restored device asks for so many of its commits at once.
+const TAKEN_BACK_AT_ONCE: usize = 32;
+
+plain_record!(Begun);
+
+/// An offer whose delta is on its way. A newer offer would have another delta, and the download would start again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Begun {
+    ask: Ask,
+    /// Encoded as it travels.
+    offer: Bytes,
+}
+
 impl Device {
+    /// Takes the slice whose download was cut, if that still fits and `server` still has it. Says whether there was one.
+    pub(super) async fn finish_begun(&self, server: &Peer, standing: &Arc<DeviceStanding>) -> Result<bool> {
+        let from = standing.clone();
+        let Some(Begun { ask, offer }) = self.work(move |_| BEGUN_SLICE.get(&from.session, &())).await?
+        else {
+            return Ok(false);
+        };
+        let offer: Offer = decode(&offer)?;
+        let fits = ask.held == Held::of(standing) && ask.keys() == standing.needed;
+        if let Some(parcel) = offer.delta.as_ref().and_then(Load::parcel).filter(|_| fits)
+            && self.may_take(server, standing, &offer).await?
+            && (Call::HasParcel { parcel }).to(server).await?
+        {
+            return self.install(server, standing, ask, offer).await.map(|_| true);
+        }
+        self.note_begun(None).await;
+        Ok(false)
+    }
+
+    /// Without the note a cut only costs more bytes, so a full disk fails nothing here.
+    async fn note_begun(&self, begun: Option<Begun>) {
+        let noting = self.work(move |device| {
+            let (session, mut batch) = (device.replica.session()?, Batch::default());
+            match begun {
+                Some(begun) => BEGUN_SLICE.set(&mut batch, &(), &begun),
+                None => BEGUN_SLICE.remove(&mut batch, &()),
+            }
+            Ok::<_, Error>(session.commit(batch)?)
+        });
+        _ = noting.await.inspect_err(|error| tracing::debug!(%error, "cannot note a slice's download"));
+    }
+
+    pub(super) async fn may_take(
+        &self,
+        server: &Peer,
+        standing: &Arc<DeviceStanding>,
+        offer: &Offer,
+    ) -> Result<bool> {
+        Ok(server.is_depot()
+            || offer.may_come_from_a_van(
+                standing,
+                &self.last_merged(standing, 1).await?,
+                &self.view().roster,
+            ))
+    }
+
     /// False if another process has moved the device's mainline meanwhile.
     pub(super) async fn install(
         &self,
@@ -26,58 +90,65 @@ impl Device {
             .work(move |_| offer.base(&from.session, from.mainline.version, &ask).map(|it| (it, ask, offer)));
         let (base, ask, mut offer) = basing.await?;
         let mut sessions = vec![standing.session.clone()];
+        let is_large = offer.delta.as_ref().and_then(Load::parcel).is_some();
+        if is_large {
+            self.note_begun(Some(Begun { ask: ask.clone(), offer: encode(&offer) })).await;
+        }
         let patched = match offer.delta.take() {
             Some(delta) => self.apply(server, standing.session.clone(), base, delta).await?,
             None => None,
         };
+        if is_large {
+            self.note_begun(None).await;
+        }
         let version = match patched.filter(|version| version.roots() == offer.roots) {
             Some(version) => version,
             None => {
                 self.fetch_version(server, offer.roots, standing.seed.unwrap_or(base), &mut sessions).await?
             }
         };
-        let (from, entries) = (standing.clone(), offer.entries.clone());
-        let homecoming = self.work(move |_| Homecoming::of(&from, entries)).await?;
-        let returned = self.take_back(server, standing, homecoming).await?.commits;
         let (from, standing) = (server.certificate.role(), standing.clone());
-        self.write(move |device| {
-            let arrival = offer.accept((&device.replica, &standing), from, &ask, version, returned)?;
-            arrival.install(&device.replica).inspect(|_| drop(sessions))
-        })
-        .await
+        let installing = self.write(move |device| {
+            let lists_later_work = !Homecoming::of(&standing, offer.entries.clone())?.lacking.is_empty();
+            let arrival = offer.accept((&device.replica, &standing), from, &ask, version, Vec::new())?;
+            arrival.install(&device.replica).map(|it| (it, lists_later_work)).inspect(|_| drop(sessions))
+        });
+        let (is_installed, lists_later_work) = installing.await?;
+        if lists_later_work {
+            Box::pin(self.take_back(server, &self.standing().await?)).await?;
+        }
+        Ok(is_installed)
     }
 
-    /// Fetches the device's own commits that an earlier server could not give.
-    pub(super) async fn take_back_overdue(&self, depot: &Peer, standing: &Arc<DeviceStanding>) -> Result<()> {
-        let from = standing.clone();
-        let overdue = self.work(move |_| Homecoming::overdue(&from)).await?;
-        let (come, keeps_trees) = (self.take_back(depot, standing, overdue).await?, standing.clone());
-        self.write(move |device| come.store(&device.replica).inspect(|()| drop(keeps_trees))).await
-    }
-
-    /// Fetches the device's own commits that it lacks, since it was restored from before them.
-    async fn take_back(
-        &self,
-        server: &Peer,
-        standing: &Arc<DeviceStanding>,
-        mut homecoming: Homecoming,
-    ) -> Result<Homecoming> {
-        for commit in homecoming.lacking.clone() {
-            let answer: Option<(Returned, Load)> =
-                Call::TakeBack { commit, after: homecoming.after }.to(server).await?;
-            let Some((returned, change)) = answer else { continue };
-            if let Some(parcel) = change.parcel() {
+    /// Fetches the device's own commits that it lacks, since it was restored from before them. Each is kept as it comes.
+    pub(super) async fn take_back(&self, server: &Peer, standing: &Arc<DeviceStanding>) -> Result<()> {
+        let (from, role) = (standing.clone(), server.certificate.role());
+        let mut homecoming = self.work(move |_| Homecoming::overdue(&from)).await?;
+        let mut unasked = VecDeque::from_iter(homecoming.lacking.iter().copied());
+        while !unasked.is_empty() {
+            let commits = Vec::from_iter(unasked.iter().copied().take(TAKEN_BACK_AT_ONCE));
+            let asked = commits.len();
+            let given: Vec<Option<(Returned, Load)>> =
+                Call::TakeBack { commits, after: homecoming.after }.to(server).await?;
+            if !(1..=asked).contains(&given.len()) {
+                return Err(Error::Malformed("answer: it is not about the commits asked for".into()));
+            }
+            unasked.drain(..given.len());
+            for parcel in Vec::from_iter(given.iter().flatten().filter_map(|(_, change)| change.parcel())) {
                 self.swarm.fetch(parcel, server.name()).await?;
             }
-            let (standing, returned) = (standing.clone(), returned.told_by(server.certificate.role()));
-            let taking = self.work(move |device| {
-                let taken =
-                    change.unpack(device, |it| homecoming.take((&device.replica, &standing), returned, it));
-                taken.map(|()| homecoming)
+            let standing = standing.clone();
+            let taking = self.write(move |device| {
+                for (returned, change) in given.into_iter().flatten() {
+                    let returned = returned.told_by(role);
+                    change
+                        .unpack(device, |it| homecoming.take((&device.replica, &standing), returned, it))?;
+                }
+                homecoming.store(&device.replica).map(|()| homecoming)
             });
             homecoming = taking.await?;
         }
-        Ok(homecoming)
+        Ok(())
     }
 
     /// `None` if the delta cannot be had or decoded.

@@ -8,7 +8,7 @@ use larch_history::CommitId;
 use tokio::time::Instant;
 
 use super::Device;
-use super::deliver::Delivered;
+use super::deliver::{Delivered, is_a_refusal};
 use super::message::{Answer, Ask, Call, Held};
 use crate::sync::link::message::{Notice, tell};
 use crate::sync::link::peer::Peer;
@@ -86,15 +86,27 @@ impl Device {
             standing = self.standing().await?;
         }
         let lost = self.sought_through(server, &standing).await?;
-        let mut delivered =
-            self.deliver(server, &standing, &(&standing.outgoing | &lost), !lost.is_empty()).await?;
-        if server.is_depot() && standing.has_unreturned {
-            Box::pin(self.take_back_overdue(server, &standing)).await?;
+        let delivery = self.deliver(server, &standing, &(&standing.outgoing | &lost), !lost.is_empty()).await;
+        // A server that cannot take the device's work still has a mainline for it.
+        let (mut delivered, refusal) = match delivery {
+            Err(error) if is_a_refusal(&error) => (Delivered::default(), Some(error)),
+            delivery => (delivery?, None),
+        };
+        if Box::pin(self.finish_begun(server, &standing)).await? {
+            standing = self.standing().await?;
+        } else if server.is_depot() && standing.has_unreturned {
+            Box::pin(self.take_back(server, &standing)).await?;
+            standing = self.standing().await?;
         }
         let last_merged = self.last_merged(&standing, usize::from(!server.is_depot())).await?;
         let has_seed = standing.seed.is_some();
         let mut ask = Ask { wants_newest, has_seed, ..Ask::of(&standing, &last_merged) };
         let mut answer = self.ask(server, &ask).await?;
+        if let Some(refusal) = refusal {
+            self.take_answer(server, &standing, ask, answer).await?;
+            self.update_branch(false).await?;
+            return Err(refusal);
+        }
         if server.is_depot() && (!answer.covers_the_device() || !delivered.stranded.is_empty()) {
             let from = standing.clone();
             let (all, leaving) =
@@ -111,17 +123,25 @@ impl Device {
                 .await;
         }
         let lacks_saves = answer.lacks_saves();
-        let (is_level, is_finished) = match answer {
-            Answer::Newer { offer, .. }
-                if server.is_depot()
-                    || offer.may_come_from_a_van(&standing, &last_merged, &self.view().roster) =>
-            {
-                (true, self.install(server, &standing, ask, *offer).await?)
+        let (is_level, is_finished) = self.take_answer(server, &standing, ask, answer).await?;
+        Ok(Outcome { delivered, is_level, lacks_saves, is_finished })
+    }
+
+    /// Says whether the server had a slice for the device, and whether no other process came between.
+    async fn take_answer(
+        &self,
+        server: &Peer,
+        standing: &Arc<DeviceStanding>,
+        ask: Ask,
+        answer: Answer,
+    ) -> Result<(bool, bool)> {
+        Ok(match answer {
+            Answer::Newer { offer, .. } if self.may_take(server, standing, &offer).await? => {
+                (true, self.install(server, standing, ask, *offer).await?)
             }
             Answer::Same { .. } => (true, true),
             _ => (false, true),
-        };
-        Ok(Outcome { delivered, is_level, lacks_saves, is_finished })
+        })
     }
 
     /// A van that lacks the device's mainline may follow a depot that has lost it. So it is given the merged commits too.
@@ -161,7 +181,11 @@ impl Device {
         }
     }
 
-    async fn last_merged(&self, standing: &Arc<DeviceStanding>, count: usize) -> Result<BTreeSet<CommitId>> {
+    pub(super) async fn last_merged(
+        &self,
+        standing: &Arc<DeviceStanding>,
+        count: usize,
+    ) -> Result<BTreeSet<CommitId>> {
         let standing = standing.clone();
         self.work(move |_| standing.last_merged(count)).await
     }

@@ -231,6 +231,16 @@ impl Node {
     async fn mend_from(&self, peer: &Peer, damaged: &[Damage]) -> Result<usize> {
         let repair = |some| larch_transfer::repair(self.replica.store(), &peer.caller, some);
         let mut mended = repair(damaged).await?;
+        if let (0, Some(device)) = (mended, self.as_device()) {
+            return match device.name_slice_to_mend(peer).await {
+                Ok(()) => Ok(repair(damaged).await?),
+                // The device's unsent work must still be rescued.
+                Err(error) => {
+                    tracing::debug!(%error, "the slice is not made again");
+                    Ok(0)
+                }
+            };
+        }
         if mended > 0 || !peer.is_depot() {
             return Ok(mended);
         }

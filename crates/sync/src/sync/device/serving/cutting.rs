@@ -12,6 +12,7 @@ use larch_core::replica::coverage::Wanted;
 use larch_core::replica::{commit_if_any, current};
 use larch_delta::Effort;
 use larch_history::{CommitId, Ledger, Mainline, Version};
+use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, KeyRange};
 use parking_lot::Mutex;
@@ -32,6 +33,7 @@ const MOST_EDITS_IN_A_DELTA: usize = 100_000;
 const LONGEST_QUEUE: Duration = Duration::from_secs(40);
 const LONG_QUEUE: Duration = Duration::from_millis(500);
 const MOST_DELTAS_KEPT: usize = 1024;
+const MOST_BYTES_GIVEN_BACK: u64 = 16 << 10;
 
 /// Recent deltas, by the stamps of their two ends, so that devices with the same ranges share one.
 pub type Deltas = Mutex<BTreeMap<[Hash; 2], Load>>;
@@ -161,10 +163,27 @@ impl Host {
         Ok(theirs.first_gained_since(session, current(session)?.mainline.ledger)?.is_none())
     }
 
-    pub(super) fn give_back(&self, id: CommitId, after: Hash) -> Result<Option<(Returned, Load)>> {
-        let session = &self.replica.session()?;
-        let Some((returned, held)) = self.cutter().give_back(session, id, after)? else { return Ok(None) };
-        Ok(Some((returned, Load::pack(self, blocks_of(session, Version::default(), &held)?)?)))
+    /// Answers for the first of the `commits`, as many as a cut may cost.
+    pub(super) fn give_back(
+        &self,
+        commits: Vec<CommitId>,
+        mut after: Hash,
+    ) -> Result<Vec<Option<(Returned, Load)>>> {
+        let (session, mut given, mut bytes) = (&self.replica.session()?, Vec::new(), 0);
+        for id in commits {
+            let found = self.cutter().give_back(session, id, &mut after)?.map(|(returned, held)| {
+                Load::pack(self, blocks_of(session, Version::default(), &held)?)
+                    .map(|change| (returned, change))
+            });
+            let found = found.transpose()?;
+            bytes +=
+                found.as_ref().map_or(0, |(returned, change)| encode(returned).len() as u64 + change.bytes());
+            given.push(found);
+            if bytes >= MOST_BYTES_GIVEN_BACK {
+                break;
+            }
+        }
+        Ok(given)
     }
 
     pub(super) fn cutter(&self) -> Cutter<'_> {

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use larch_core::replica::coverage::{Fate, Finding, LedgerSearch, make_up_for_footings};
-use larch_core::replica::{commit_if_any, current};
+use larch_core::replica::{Replica, commit_if_any, current};
 use larch_history::Ledger;
 use larch_store::{Batch, Session};
 use larch_tree::Hash;
@@ -38,7 +38,7 @@ impl Host {
             let asking = async {
                 let answers = asked.map(|depot| unless_passed_over(depot, self.ask_for_ledger(depot, root)));
                 if join_all(answers).await.contains(&Some(Some(Heard::News))) {
-                    self.place_strays().await;
+                    self.place_strays(make_up_for_footings).await;
                 }
                 Ok(())
             };
@@ -129,14 +129,14 @@ impl Node {
             has_news |= heard == Heard::News;
         }
         if has_news {
-            self.place_strays().await;
+            self.place_strays(make_up_for_footings).await;
         }
     }
 
-    /// This reads every commit that waits. A depot also does it every few seconds, and then meets any error again.
-    async fn place_strays(&self) {
-        if self.view().strays > 0 {
-            let placed = self.work(|node| make_up_for_footings(&node.replica)).await;
+    /// A depot also tries every stray every few seconds, and then meets any error again.
+    pub(super) async fn place_strays(&self, place: impl FnOnce(&Replica) -> Result<()> + Send + 'static) {
+        if self.view().strays > 0 && self.replica.duties().merges {
+            let placed = self.work(|node| place(&node.replica)).await;
             _ = placed.inspect_err(|error| tracing::debug!(%error, "commits cannot be given their ledgers"));
         }
     }

@@ -5,6 +5,7 @@ mod feeds;
 mod given;
 mod inquiries;
 mod ledgers;
+mod mending;
 mod names;
 mod outlook;
 mod pushing;
@@ -38,6 +39,7 @@ use tokio::time::Instant;
 use self::cutting::{Deltas, Place};
 use self::feeds::{FeedId, Feeds};
 use self::inquiries::Inquiries;
+use self::mending::MadeAgain;
 use self::names::SliceNames;
 use self::outlook::Outlook;
 use self::turns::CommitLocks;
@@ -104,8 +106,9 @@ type Host = NodeWith<Hosted>;
 struct Hosted {
     serving: Arc<Serving>,
     device: Arc<Peer>,
-    /// Serves the slices that are pinned for this device, and no other tree.
+    /// Serves the slices that are pinned or made again for this device, and no other tree.
     trees: TreeServer,
+    made_again: Arc<MadeAgain>,
     /// Apart from the node's own, which would tell the device of other parcels.
     swarm: OnceLock<Swarm>,
     feed: FeedId,
@@ -156,18 +159,22 @@ impl Serving {
     /// Serves `device` until its link closes. The error says why it did.
     pub async fn talk(self: &Arc<Self>, node: &Node, device: &Arc<Peer>, link: &mut Link) -> Error {
         let (key, is_limited) = (device.certificate.key(), device.is_limited());
+        let made_again = Arc::new(MadeAgain::default());
+        let to_mend_from = made_again.clone();
         let find = move |session: &Session, root| {
             if let Some(kept) = LEDGERS.get(session, &root).ok()?.filter(|_| !is_limited) {
                 return Some(kept.ledger.0);
             }
             let pin = Pin::read(session, key).ok()?;
-            pin.slices.iter().flat_map(|slice| slice.trees.version.trees()).find(|tree| tree.hash() == root)
+            let mut pinned = pin.slices.iter().flat_map(|slice| slice.trees.version.trees());
+            pinned.find(|tree| tree.hash() == root).or_else(|| to_mend_from.tree_for(root))
         };
         let feed = self.feeds.lock().next_id();
         let host = node.with(Arc::new(Hosted {
             serving: self.clone(),
             device: device.clone(),
             trees: node.trees.only(Arc::new(find), !is_limited),
+            made_again,
             swarm: OnceLock::new(),
             awaited: Mutex::default(),
             named: SliceNames::default(),
@@ -309,9 +316,9 @@ impl Host {
                 self.state.named.note(held);
                 sendable(Ok(()))
             }
-            Call::Offer { commits, if_sought, has_more, .. } => sendable(
-                self.look_up(move |host| host.lacking_among(held, commits, if_sought, has_more)).await,
-            ),
+            Call::Offer { commits, if_sought, has_more, .. } => {
+                sendable(self.hear_offer(held, commits, if_sought, has_more).await)
+            }
             Call::Deliver { commits, .. } => sendable(self.take_all(held, commits).await),
             Call::NextPart { .. } | Call::HasLedger { .. } if self.device().is_limited() => {
                 Err(Refusal::OutsideRanges { name: self.device().name().into() }.into())
@@ -325,9 +332,13 @@ impl Host {
             ),
             Call::HasLedger { root } => sendable(self.find_ledger(root).await.map(|found| found.is_some())),
             Call::Covers { ledger } => sendable(self.look_up(move |host| host.covers(ledger)).await),
-            Call::TakeBack { commit, after } => {
-                sendable(self.work(move |host| host.give_back(commit, after)).await)
+            Call::TakeBack { commits, after } => {
+                sendable(self.work(move |host| host.give_back(commits, after)).await)
             }
+            Call::HasParcel { parcel } => {
+                sendable(Ok(self.look_up(move |host| host.shelf.has(parcel)).await))
+            }
+            Call::Mend { held } => sendable(self.make_again(held).await),
             Call::Slice { ask, .. } => sendable(self.slice_for(Ask { held, ..*ask }).await),
         }
     }

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use larch_core::replica::commits::{Admission, Gate};
-use larch_core::replica::coverage::stray;
+use larch_core::replica::coverage::{place_strays, stray};
 use larch_core::replica::current;
-use larch_history::{CommitId, HeldCommit, MainlineId, Version};
+use larch_history::{Change, CommitId, HeldCommit, MainlineId, Version};
 use larch_store::Session;
 use larch_tree::Hash;
 
 use super::Host;
-use crate::exchange::packing::unpack;
+use crate::exchange::packing::{reversal, unpack};
 use crate::exchange::runs::Common;
 use crate::exchange::slices::{Placer, is_lacking, sought_among};
 use crate::sync::commits::intake::Arrival;
@@ -37,8 +37,8 @@ struct Found {
 struct Opened {
     found: Found,
     commits: Vec<Delivered>,
-    /// That of a large commit, which is still to be decoded.
-    change: Option<Load>,
+    /// That of a large commit, which is still to be decoded, and any commit that it reverses.
+    change: Option<(Load, Option<CommitId>)>,
     run_bytes: Option<u64>,
     /// What is wrong with the next commit of the run. Those before it are taken all the same.
     fault: Option<Error>,
@@ -51,7 +51,20 @@ struct Delivered {
 }
 
 impl Host {
-    pub(super) fn lacking_among(
+    pub(super) async fn hear_offer(
+        &self,
+        held: Option<Held>,
+        offered: BTreeSet<CommitId>,
+        if_sought: bool,
+        has_more: bool,
+    ) -> Result<Lacking> {
+        // The device is about to ask for a mainline with them, and their ledgers may have been found or given up since.
+        let commits = offered.clone();
+        self.place_strays(|depot| place_strays(depot, commits)).await;
+        self.look_up(move |host| host.lacking_among(held, offered, if_sought, has_more)).await
+    }
+
+    fn lacking_among(
         &self,
         held: Option<Held>,
         offered: BTreeSet<CommitId>,
@@ -100,7 +113,13 @@ impl Host {
             (arrival, refusal, placer) = self.place_all(commits, run_bytes, placer).await?;
             arrival.sessions.push(found.session.clone());
             match change {
-                Some(change) => self.take_large(&found, arrival, change).await?,
+                Some((change, reverses)) => {
+                    let reversed = self.look_up(move |host| host.own_change(reverses)).await?;
+                    if reversed.is_none() && reverses.is_some() && !arrival.commits.is_empty() {
+                        return Ok(None);
+                    }
+                    self.take_large(&found, arrival, change, reversed).await?
+                }
                 None => self.take_in(arrival).await?,
             }
             refusal.or(fault).map_or(Ok(()), Err)?;
@@ -144,10 +163,10 @@ impl Host {
                 fault = unpacked.into_iter().try_for_each(|it| add(it?.held, seen.next())).err();
                 (None, Some(bytes))
             }
-            Delivery::Alone { commit, signature, change, seen } => {
+            Delivery::Alone { commit, signature, change, reverses, seen } => {
                 commit.check(self.replica.fleet(), &signature)?;
                 add(HeldCommit::without_trees(*commit, signature, now), seen)?;
-                (Some(change), None)
+                (Some((change, reverses)), None)
             }
         };
         Ok(Some(Opened { found, commits, change, run_bytes, fault }))
@@ -235,8 +254,22 @@ impl Host {
             && (!is_lacking(&session, id)? || Gate::open(&self.replica, &session)?.holds_barred(id)?))
     }
 
+    /// The change of that commit, if it is here and the device's own, and a session that keeps it.
+    fn own_change(&self, id: Option<CommitId>) -> Result<Option<(Session, Change)>> {
+        let (Some(id), session) = (id, self.replica.session()?) else { return Ok(None) };
+        let held =
+            COMMITS.if_here(&session, &id)?.filter(|it| self.cutter().check_author(&it.commit).is_ok());
+        Ok(held.map(|held| (session, held.change)))
+    }
+
     /// `placed` has the commit last, if it is wanted, and still without its change.
-    async fn take_large(&self, base: &Found, mut placed: Arrival, change: Load) -> Result<()> {
+    async fn take_large(
+        &self,
+        base: &Found,
+        mut placed: Arrival,
+        change: Load,
+        reversed: Option<(Session, Change)>,
+    ) -> Result<()> {
         let Some(mut held) = placed.commits.pop() else { return Ok(()) };
         let (device, id, Found { session, version: base, .. }) = (self.device(), held.id, base.clone());
         let share = self.share_of_room(device, &held.commit, change.bytes()).await?;
@@ -257,8 +290,11 @@ impl Host {
         }
         let turn = self.coders.turn(held.commit.summary.edits, || false).await;
         let decoding = self.work(move |host| -> Result<_> {
-            (held.change, held.marks, held.saves) =
-                change.unpack(host, |reader| unpack(reader, &session, base, &held.commit))?;
+            (held.change, held.marks, held.saves) = change.unpack(host, |reader| match &reversed {
+                Some((session, earlier)) => reversal::unpack(reader, session, *earlier, &held.commit),
+                None => unpack(reader, &session, base, &held.commit),
+            })?;
+            placed.sessions.extend(reversed.map(|(session, _)| session));
             placed.commits.push(held);
             placed.shares.extend(share);
             Ok((placed, sole_reader))
