@@ -71,7 +71,8 @@ pub struct File {
     /// As it was exported, or last imported.
     pub saved: Rows,
     pub rows: Rows,
-    pub has_been_imported: bool,
+    /// As it was exported, and as each import found it.
+    pub earlier: Vec<Rows>,
 }
 
 /// What a save did to one key.
@@ -174,6 +175,7 @@ impl Notebook {
             (self.moves.pop(), &mut self.file)
         {
             file.saved = rows;
+            file.earlier.pop();
         }
     }
 

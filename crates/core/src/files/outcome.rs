@@ -495,6 +495,13 @@ impl Judge<'_> {
         };
         let Meeting { mut value, clashes, effect } = meet(&sifted.base, &sifted.edited)?;
         outcome.effect = Some(effect).filter(|it| !matches!(it, Effect::Replaces));
+        // An earlier import of the row did not bring the values that the crew has typed since.
+        if may_be_repeat
+            && !(was_imported_elsewhere || clashes || state.is_conflict())
+            && let Some(unedited) = edits.without_agreed(current, &received)
+        {
+            outcome.effect = Some(Effect::EditsFields { unedited });
+        }
         outcome.disputes_a_move = clashes && sifted.edited.is_none() && value.is_some();
         let mut writes = value.as_ref() != current;
         outcome.joins = clashes || state.is_conflict();

@@ -172,6 +172,36 @@ fn an_edit_that_agreed_with_a_slip_outlasts_its_revert() {
 }
 
 #[test]
+fn so_does_one_in_a_file_that_has_been_imported_before() {
+    for earlier in [&[("Ines", "Omar")][..], &[("wood", "pond")], &[("wood", "pond"), ("wood", "shop")]] {
+        let fleet = Fleet::with_keys(0).without_review();
+        home(&fleet.depot)
+            .save(["a", "b", "c", "d"].map(|it| Edit::put(it, lot(it, "Ines", "wood"))))
+            .unwrap();
+        let van = fleet.van("van-1");
+        let exported = export(&van, None);
+        let import = |rows: &str| {
+            let options = ImportOptions { if_stale: IfStale::KeepMine, ..ImportOptions::default() };
+            home(&van).import_with(read(&van, rows, "lot"), &options, || Ok(())).unwrap();
+            fleet.sync(&van);
+        };
+        earlier.iter().for_each(|(old, new)| import(&exported.replacen(old, new, 1)));
+        let owner = if earlier[0].1 == "Omar" { "Omar" } else { "Ines" };
+        let slip = commit_edit(&home(&fleet.depot), Edit::put("a", lot("a", owner, "farm")));
+        fleet.sync(&van);
+
+        let rows = exported.replacen("Ines", owner, 1).replacen("wood", "farm", 1);
+        import(&rows);
+        let merged = main_of(&fleet.depot).log().unwrap().count();
+        import(&rows);
+        assert_eq!(main_of(&fleet.depot).log().unwrap().count(), merged, "{earlier:?}");
+        home(&fleet.depot).revert(&slip.short()).unwrap();
+        fleet.sync(&van);
+        assert!(state_of_a(&fleet).holds(&Some(lot("a", owner, "farm").into())), "{earlier:?}");
+    }
+}
+
+#[test]
 fn an_edit_keeps_no_slip_alive_that_its_file_never_showed() {
     for (way, has_outlines, syncs_first) in every_way() {
         let slip = sets_every_lot("Ines", "Slip");

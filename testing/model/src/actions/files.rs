@@ -1,6 +1,7 @@
 //! Steps that export a branch, and import the edited file later.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use itertools::Itertools;
 use larchdb::files::{ExportOptions, Format, IfStale, ImportOptions, ReadOptions, read};
@@ -11,7 +12,7 @@ use super::writing::{note_repeated, note_repeats, note_restated};
 use super::{Scene, Slot};
 use crate::notebook::{Contents, File, KEYS};
 use crate::oracle::{Deed, Intent, repeat};
-use crate::value::{FIELDS, IN_SITE};
+use crate::value::IN_SITE;
 use crate::violation::Checked;
 use crate::witness::{contents_of, sight_of};
 use crate::{Fault, Sides, Value};
@@ -48,8 +49,8 @@ fn export_as(scene: &mut Scene, wants_table: bool) -> Checked<bool> {
         is_table,
         stamps,
         saved: rows.clone(),
+        earlier: vec![rows.clone()],
         rows,
-        has_been_imported: false,
     });
     Ok(true)
 }
@@ -145,10 +146,7 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let mut repeated = note_restated(scene, &imported.saved, meant)?;
     // A row with no stamp that equals its record is a save of that value, and so no write.
     let is_surely_new = |key: &str| {
-        Ok(!file.has_been_imported
-            && file.stamps.contains_key(key)
-            && !doubted.contains(&key)
-            && !earlier.is_provisional(key)?)
+        Ok(file.stamps.contains_key(key) && !doubted.contains(&key) && !earlier.is_provisional(key)?)
     };
     note_overtaken(scene, &imported.saved, &file, [&before, &after], is_surely_new)?;
     repeated.retain(|(key, value)| {
@@ -160,7 +158,8 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     }
     let notebook = scene.notebook();
     let has_sealed = imported.saved.origin().commits != notebook.origin.commits;
-    notebook.file = Some(File { saved: file.rows.clone(), has_been_imported: true, ..file.clone() });
+    file.earlier.push(file.rows.clone());
+    notebook.file = Some(File { saved: file.rows.clone(), ..file.clone() });
     match &deeds[..] {
         [] if file.saved == file.rows && !has_sealed => {}
         [deed] if deed.intent == Intent::Put && !has_sealed => {
@@ -185,18 +184,29 @@ fn note_overtaken(
     let is_overtaken =
         |key: &str| file.rows[key] != file.saved[key] && before[key] != file.saved[key].clone().into();
     let is_merged = |key: &str| is_overtaken(key) && !before[key].is_conflict() && !after[key].is_conflict();
+    // A value that the file has had before may be an old copy's, and so no edit.
     let unedited = |key: &str| -> Sides {
-        let laid = laid_over(&before[key], &file.rows[key], &file.saved[key]).filter(|_| file.is_table);
-        laid.unwrap_or_else(|| file.saved[key].clone()).into()
+        let (shown, row, exported) = (before[key].last(), &file.rows[key], &file.earlier[0][key]);
+        let (Value::Record(stored), Value::Record(new), Value::Record(old), true) =
+            (shown, row, exported, file.is_table)
+        else {
+            let is_new = shown == row && file.earlier.iter().all(|it| it[key] != *row);
+            return if is_new { exported } else { shown }.clone().into();
+        };
+        let letter = |at| {
+            let has_it = |value: &Value| matches!(value, Value::Record(it) if it[cell(at)] == new[cell(at)]);
+            if has_it(shown) && !file.earlier.iter().any(|it| has_it(&it[key])) {
+                old[at]
+            } else {
+                stored[at]
+            }
+        };
+        Value::Record(std::array::from_fn(letter)).into()
     };
     notebook.imports_fields = KEYS.into_iter().any(|key| is_merged(key) && before[key] != after[key]);
     let mut due = Vec::new();
     for key in KEYS.into_iter().filter(|key| is_merged(key) && notebook.saved_keys().all(|it| it != *key)) {
-        let agrees = |field: usize| {
-            let [saved, row] = [&file.saved, &file.rows].map(|it| Sides::from(it[key].clone()).field(field));
-            saved != row && row == before[key].field(field)
-        };
-        due.extend(((0..FIELDS).any(agrees) && is_surely_new(key)?).then_some(key));
+        due.extend((unedited(key) != before[key] && is_surely_new(key)?).then_some(key));
     }
     for id in &sight_of(saved, "", "")?.0.pending - &notebook.sight.pending {
         let view = replica.show(&id.to_string())?;
@@ -228,9 +238,13 @@ fn laid_over(shown: &Sides, saved: &Value, row: &Value) -> Option<Value> {
     let (Value::Record(read), Value::Record(saved), Value::Record(row)) = (read, saved, row) else {
         return None;
     };
-    let cell = |at| if IN_SITE.contains(&at) { IN_SITE } else { at..at + 1 };
     let letter = |at| if saved[cell(at)] == row[cell(at)] { read[at] } else { row[at] };
     Some(Value::Record(std::array::from_fn(letter)))
+}
+
+/// The fields that share a table's cell with that one.
+fn cell(field: usize) -> Range<usize> {
+    if IN_SITE.contains(&field) { IN_SITE } else { field..field + 1 }
 }
 
 fn fits_a_table(value: &Value) -> bool {
