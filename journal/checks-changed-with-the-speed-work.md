@@ -74,6 +74,16 @@ Nothing changed in `.ci` or in the tests under `python`.
 
 `test_only_a_save_on_a_branch_excuses_a_wait_for_it` still gave the stricter rule of `checks/rules/health.py` a save that had ended well, and so had merged its branch. Its save now has an unknown outcome, and its four cases keep their verdicts.
 
+## The three checks that hid faults
+
+| File | What it requires now | What that showed |
+|---|---|---|
+| `testing/simulator/src/review.rs` | A plain `reject` takes every deletion of a save that passes the limit alone. The saves come from the crew's model | Nothing |
+| `testing/model/src/review/record/commands.rs` | The reference documents the refusal, which must name a commit of the run that does wait for other work | Nothing |
+| `testing/model/src/actions/files.rs` | At every import, the commit of a stamped, undoubted cell that agrees with other work, unless the file has had that value before | [F3100](bugs/F3100-a-revert-took-an-agreeing-edit-of-a-second-import.md) |
+
+The judge of taking back crashed in about one story of 100, since [deleting a piece of an uncommitted split](bugs/L2220-an-equal-split-hid-the-deletion-of-a-piece.md) makes a commit that it did not know. It now judges those stories, and fails any other save that makes a commit.
+
 ## Not read
 
 New files, tests that were only added to existing Rust files, and the product's changes other than `73bedfcd`.

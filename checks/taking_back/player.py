@@ -125,7 +125,7 @@ class Player:
         )
         if not edits or (is_split and (not parents or not children or any(now[key] for key in children))):
             return
-        line = f"save {van} {words(edits)}"
+        line, known = f"save {van} {words(edits)}", {it.id for it in self.vans[step.who].status().inbox}
         if is_split:
             branch.supersede(parents, {key: it for key, it in self.stored(edits).items() if it})
             line = f"rows {words({**children})} | larch -C {van} supersede {' '.join(parents)}"
@@ -139,6 +139,12 @@ class Player:
             branch.import_file(self.folder / "rows.jsonl", overwrite=True)
         else:
             branch.save(self.stored(edits))
+        # Deleting a piece of an uncommitted split first commits the saves so far.
+        for sealed in {it.id for it in self.vans[step.who].status().inbox} - known:
+            pieces = {w.key for w in self.open[step.who] if w.split and w.value}
+            if pieces.isdisjoint(parents):
+                raise BreachError("1: a save made a commit", "", line)
+            self.note_commit(step.who, sealed)
         made = self.note_save(step, edits, now)
         self.typed.append(f"{line}    # save {made[0].save}, {'meant' if step.meant else 'a slip'}")
         self.last_save[step.who] = [] if is_split else made

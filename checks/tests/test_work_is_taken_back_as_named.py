@@ -15,7 +15,8 @@ SCRIPTS = sorted((Path(__file__).parent / "named_saves").glob("*-*.sh"))
 
 def test_a_sample_of_stories_passes() -> None:
     total = Counter[str]()
-    for seed in range(120):
+    # In the last two, deleting a piece of a split makes a commit.
+    for seed in [*range(120), 161, 287]:
         breach, typed, counts = play(invent(seed))
         assert not breach, "\n".join([f"seed {seed} breaks rule {breach}", *typed])
         total += counts

@@ -41,6 +41,8 @@ pub struct Decisions {
     pub dates: BTreeMap<CommitId, u64>,
     /// The last value that each commit's saves gave each key. It stands if a deletion after it is rejected.
     pub last_values: BTreeMap<CommitId, Contents>,
+    /// For each commit, the keys that each of its saves deleted, if that deleted any.
+    pub deletions: BTreeMap<CommitId, Vec<BTreeSet<Bytes>>>,
     /// For each commit's write to a key, the rejections that withdraw it.
     withdrawn: BTreeMap<(CommitId, Bytes), BTreeSet<CommitId>>,
 }
@@ -86,6 +88,24 @@ impl History {
             })?;
         }
         Ok(())
+    }
+
+    /// A plain rejection takes every deletion of a save that passes the limit alone. The depot has the commits `here`.
+    fn check_wipes_are_rejected(&self, id: CommitId, here: &BTreeSet<CommitId>) -> Checked {
+        let is_wiped = |key: &Bytes| {
+            self.decisions
+                .deletions
+                .get(&id)
+                .into_iter()
+                .flatten()
+                .rfind(|it| it.contains(key))
+                .is_some_and(|it| it.len() > MOST_DELETES)
+        };
+        let is_gone = |key: &Bytes| {
+            self.decisions.withdrawn.get(&(id, key.clone())).is_some_and(|by| !by.is_disjoint(here))
+        };
+        let spared = self.deletions(id).find(|it| is_wiped(&it.key) && !is_gone(&it.key));
+        Check::SlipsAreHeld.require(spared.is_none(), || format!("rejecting {id:?} spares {spared:?}"))
     }
 
     fn deletions(&self, id: CommitId) -> impl Iterator<Item = &Deed> {
@@ -248,8 +268,7 @@ impl World {
 
     /// A plain rejection comes first. If that has no deletion left to take, the operator names all the commit's saves.
     fn reject(&mut self, depot: &Replica, id: CommitId) -> Checked {
-        let mut is_named = false;
-        let rejected = match depot.review().reject(id, KeyRange::ALL, "") {
+        let rejection = match depot.review().reject(id, KeyRange::ALL, "") {
             Err(error @ Error::Invalid(_)) if self.is_beyond(depot, id)? => {
                 trace::note("operator: is told no", error);
                 return Ok(());
@@ -261,18 +280,29 @@ impl World {
             }
             rejected => rejected?.rejection,
         };
-        let rejection = match rejected {
-            None if !self.is_beyond(depot, id)? => {
-                let last = depot.show(&id.to_string())?.saves()?.len() as u32 - 1;
-                let all = Rejecting { saves: Some(SaveSpan { first: 0, last }), ..Rejecting::default() };
-                is_named = true;
-                depot.review().reject_some(id, &all)?.rejection
-            }
-            rejection => rejection,
-        };
-        let Some(rejection) = rejection else { return Ok(()) };
-        self.note_decision("rejects", id);
-        self.history.add_rejection(depot, rejection, id, is_named)
+        rejection.map_or(Ok(()), |it| self.note_rejection(depot, it, id, false))?;
+        let status = depot.status()?;
+        let mut here: BTreeSet<_> = status.mainline.log()?.map_ok(|it| it.id).try_collect()?;
+        here.extend(status.inbox.iter().map(|it| it.id));
+        self.history.check_wipes_are_rejected(id, &here)?;
+        if rejection.is_some() || self.is_beyond(depot, id)? {
+            return Ok(());
+        }
+        let last = depot.show(&id.to_string())?.saves()?.len() as u32 - 1;
+        let all = Rejecting { saves: Some(SaveSpan { first: 0, last }), ..Rejecting::default() };
+        let rejection = depot.review().reject_some(id, &all)?.rejection;
+        rejection.map_or(Ok(()), |it| self.note_rejection(depot, it, id, true))
+    }
+
+    fn note_rejection(
+        &mut self,
+        depot: &Replica,
+        rejection: CommitId,
+        held: CommitId,
+        is_named: bool,
+    ) -> Checked {
+        self.note_decision("rejects", held);
+        self.history.add_rejection(depot, rejection, held, is_named)
     }
 }
 

@@ -67,6 +67,8 @@ pub struct BranchModel {
     pub stint: Stint,
     /// The last value that its open saves gave each key, though they may have deleted it since.
     pub last_values: Contents,
+    /// The keys that each of its open saves deleted, if it deleted any.
+    pub deletions: Vec<BTreeSet<Bytes>>,
     /// Whether its saves were found on a copy that can tell what it is, and so must be sealed as joins.
     pub is_copied: bool,
     /// What a revert, a cherry-pick or an import has just committed, in place of saves.
@@ -89,6 +91,7 @@ impl BranchModel {
             doubts,
             stint: Stint::default(),
             last_values: Contents::new(),
+            deletions: Vec::new(),
             is_copied: false,
             errand,
             restated: Vec::new(),
@@ -171,10 +174,16 @@ impl BranchModel {
 
     pub fn acknowledge(&mut self, contents: Contents) {
         if contents != self.working {
+            let mut deleted = BTreeSet::new();
             for (key, (before, after)) in difference(&self.working, &contents) {
                 self.stint.save(&key, sides(&self.sealed.contents, &key), &before, &after);
-                self.last_values.extend((after != Value::Absent.into()).then_some((key, after)));
+                if after == Value::Absent.into() {
+                    deleted.insert(key);
+                } else {
+                    self.last_values.insert(key, after);
+                }
             }
+            self.deletions.extend((!deleted.is_empty()).then_some(deleted));
             self.doubts.clear();
             self.working = contents;
         }
@@ -265,6 +274,7 @@ impl BranchModel {
             let is_first = sealing == Some(id);
             if is_first {
                 history.decisions.last_values.insert(id, std::mem::take(&mut self.last_values));
+                history.decisions.deletions.insert(id, std::mem::take(&mut self.deletions));
             }
             let deeds = match &purpose {
                 Purpose::Restates(values) => {

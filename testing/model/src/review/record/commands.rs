@@ -167,12 +167,18 @@ impl Record {
             }
             Command::Reject { first, through, .. } => {
                 let run = self.run(*first, *through);
-                let waits = |it: &Deed| {
-                    let others =
-                        it.pending.iter().filter(|it| !self.deeds[first].saw(it) && !run.contains(it));
-                    !it.merged.is_subset(&at.merged) || others.into_iter().any(|it| !at.merged.contains(it))
+                let lacks_mainline = |it: &CommitId| !self.deeds[it].merged.is_subset(&at.merged);
+                // The reference says that a run must end before a commit which also waits for other work.
+                let waits = |it: &CommitId| {
+                    let Deed { pending, .. } = &self.deeds[it];
+                    let mut others =
+                        pending.iter().filter(|it| !self.deeds[first].saw(it) && !run.contains(it));
+                    lacks_mainline(it) || others.any(|it| !at.merged.contains(it))
                 };
-                is_idle || run.iter().any(|it| waits(&self.deeds[it]))
+                let is_named = |it: &&CommitId| {
+                    error.to_string().contains(&format!("{} also waits for other work", it.short()))
+                };
+                is_idle || lacks_mainline(first) || run.iter().skip(1).filter(is_named).any(waits)
             }
         };
         Fault::Failed.unless(is_fair, || format!("{command:?} is refused with no cause: {error}"))
