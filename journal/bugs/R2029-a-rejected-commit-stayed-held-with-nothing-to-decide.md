@@ -8,4 +8,4 @@
 
 **Fix.** It waits behind that commit, and only the later one is listed.
 
-**Test.** `a_survey_between_two_wipes_outlasts_their_rejection` in `crates/larchdb/tests/review/a_decision_names_its_writes.rs`.
+**Test.** `a_survey_between_two_wipes_outlasts_their_rejection` in `crates/larchdb/tests/review/a_decision_names_its_writes.rs`, and `checks/tests/named_saves/a-rejected-import-does-not-stay-held.sh`.

@@ -373,6 +373,28 @@ fn reverting_the_save_that_repaired_a_wipe_does_not_let_the_wipe_in() {
 }
 
 #[test]
+fn a_depot_that_cannot_revert_its_own_put_back_names_the_pick_that_restores_the_record() {
+    for range in [range(200..201), KeyRange::ALL] {
+        let Fleet { depot, served, dir: _dir } = Fleet::with_keys(1);
+        drop(served);
+        edit(&depot, 200..202, "loaded");
+        commit(&depot);
+        delete(&depot, 200..201);
+        let which = Reverting { range, ..of_commit(commit(&depot)) };
+        depot.integrate().unwrap();
+        let refusal = match which.whole_commit() {
+            Some(id) => home(&depot).revert(id).unwrap_err(),
+            None => home(&depot).revert_some(&which).unwrap_err(),
+        };
+        let refusal = refusal.to_string();
+        let named = refusal.split_once("`larch cherry-pick ").and_then(|it| it.1.split_once('`'));
+        home(&depot).cherry_pick(named.expect(&refusal).0).unwrap();
+        depot.integrate().unwrap();
+        assert_eq!([200, 201].map(|n| sides(&depot, n)), [["loaded"]; 2]);
+    }
+}
+
+#[test]
 fn a_pick_overwrites_no_correction_that_was_a_put_back() {
     let (fleet, van, _) = wary_fleet();
     edit(&van, 1..3, "ocean");

@@ -76,6 +76,28 @@ fn a_van_does_not_vouch_for_what_a_revoked_depot_merged() {
 }
 
 #[test]
+fn vans_bring_an_acceptance_back_to_a_restored_depot_though_another_has_been_revoked() {
+    let (fleet, van, _) = wary_fleet();
+    let (_, other) = (fleet.join("depot-2", Role::Depot), fleet.van("other"));
+    fleet.depot.revoke("depot-2").unwrap();
+    let restored = fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+    let wipes = [0..45, 45..90].map(|keys| {
+        delete(&van, keys);
+        commit(&van)
+    });
+    fleet.sync(&van);
+    fleet.depot.accept(&wipes).unwrap();
+    [&van, &other].into_iter().for_each(|it| drop(fleet.sync(it)));
+    edit(&other, 200..201, "meadow");
+
+    restored.confirm_members().unwrap();
+    let fleet = Fleet { served: serve(&restored, &[]), depot: restored, dir: fleet.dir };
+    [&other, &van, &other].into_iter().for_each(|it| drop(fleet.sync(it)));
+    assert_eq!((held(&fleet.depot), main_of(&fleet.depot).len()), (vec![], 11));
+    assert!(fleet.depot.membership().unwrap().warnings.iter().all(|it| !it.contains("larch accept")));
+}
+
+#[test]
 fn an_eased_policy_does_not_overtake_a_rejection() {
     for is_rejected in [false, true] {
         let (fleet, second, wipe) = held_at_two_depots();

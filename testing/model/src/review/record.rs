@@ -238,6 +238,21 @@ impl Record {
         writes.filter(move |(_, it)| it.targets.is_empty() || !it.targets.iter().all(is_own))
     }
 
+    /// Those of them that can bring something into a mainline of the `merged` commits. Taking back a rejected write cannot.
+    fn effective<'a>(
+        &'a self,
+        id: CommitId,
+        others: &'a Commits,
+        merged: &'a Commits,
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Write)> {
+        self.reviewed(id, others).filter(move |(key, write)| {
+            let is_own =
+                |it: &CommitId| others.contains(it) && self.deeds[it].author == self.deeds[&id].author;
+            write.targets.is_empty()
+                || write.targets.iter().any(|it| !is_own(it) && !self.is_rejected(*it, key, merged))
+        })
+    }
+
     /// Whether the write is of a kind that was rejected in its commit or beneath it, before its crew heard of that.
     fn continues_a_slip(&self, id: CommitId, write: &Write, among: &Commits) -> bool {
         let deed = &self.deeds[&id];
@@ -291,15 +306,18 @@ impl Record {
         &'a self,
         commits: &Commits,
         step: &'a Commits,
+        merged: &'a Commits,
     ) -> BTreeMap<&'a Bytes, (CommitId, &'a Write, bool)> {
         let mut last = BTreeMap::<_, (_, _, bool)>::new();
         for &id in commits.intersection(step) {
-            for (key, write) in self.reviewed(id, step).filter(|(key, _)| !self.is_withdrawn(id, key, step)) {
+            for (key, write) in
+                self.effective(id, step, merged).filter(|(key, _)| !self.is_withdrawn(id, key, step))
+            {
                 // Another depot may have taken it along with the write that it withdraws.
                 if self
                     .first_steps
                     .get(&id)
-                    .is_some_and(|first| self.reviewed(id, first).all(|it| it.0 != key))
+                    .is_some_and(|first| self.effective(id, first, merged).all(|it| it.0 != key))
                 {
                     continue;
                 }
@@ -326,9 +344,10 @@ impl Record {
         let Some(step) = steps.iter().find(|it| it.contains(&id)) else { return Vec::new() };
         // Another depot may take the same commits in other steps.
         let first_step = self.first_steps[&id].clone();
+        let merged = Commits::from_iter(steps.iter().flatten().copied());
         // A withdrawal that comes along with all its targets brings nothing in.
-        let standing = self.reviewed(id, &first_step).filter(|(key, _)| {
-            !self.is_withdrawn(id, key, step) && self.reviewed(id, step).any(|it| it.0 == *key)
+        let standing = self.effective(id, &first_step, &merged).filter(|(key, _)| {
+            !self.is_withdrawn(id, key, step) && self.effective(id, step, &merged).any(|it| it.0 == *key)
         });
         let fresh =
             standing.map(|(key, _)| (id, key.clone())).filter(|it| !self.released.contains(it)).collect_vec();
@@ -347,17 +366,17 @@ impl Record {
         let is_decided = |it: &CommitId| accepted.clone().any(|last| last == it || self.deeds[last].saw(it));
         let own = self.deeds.keys().filter(|it| self.deeds[it].author == deed.author && !is_decided(it));
         let own = Commits::from_iter(own.copied());
-        let (day, merged) = (&day & &own, Commits::from_iter(steps.iter().flatten().copied()));
+        let day = &day & &own;
         // For each value that the day did away with: the write, and whether it deleted the key for the rest of the step.
         let (mut replaced, mut edits) = (BTreeMap::new(), 0);
         for step in steps {
-            let (all, of_day) = (self.net(&own, step), &day & step);
+            let (all, of_day) = (self.net(&own, step, &merged), &day & step);
             // The value that the day replaced was the crew's own, and never in mainline.
             let was_own = |key: &Bytes| {
                 let mut standing = self.writes(&of_day, key).filter(|it| !self.is_withdrawn(it.0, key, step));
                 standing.next().is_some_and(|(first, _)| self.builds_on_nothing(first, key, &(&own & step)))
             };
-            for (key, (by, write, is_new)) in self.net(&day, step) {
+            for (key, (by, write, is_new)) in self.net(&day, step, &merged) {
                 let (_, last, was_absent) = all[key];
                 if !is_new && !was_absent && !was_own(key) {
                     // A rejected wipe still counts towards the deletions, but holds up none of the day's other edits.

@@ -98,11 +98,12 @@ impl Gate<'_> {
         SignedHold::sign_unbarred(depot, &barred)?;
         // A barred rejection must be back in the inbox before the work that it names is free to merge.
         Gate::accept_on_word_of(depot, gate.own_key, &barred)?;
-        approve(depot, &session, commits)?;
+        let held = approve(depot, &session, commits)?;
         // An operator who lifts a bar has not reviewed the work.
         SignedHold::sign_acceptance(
             depot,
             &commits.iter().copied().filter(|id| !barred.contains(id)).collect_vec(),
+            &held,
         )
     }
 

@@ -16,6 +16,9 @@ use crate::replica::review::{Effect, Load};
 use crate::replica::{HeadEdit, superseding, undo};
 use crate::{Error, Result};
 
+/// A refusal lists no more commits than this.
+pub(super) const MOST_NAMED: usize = 10;
+
 pub(super) struct RevertPlan {
     author: String,
     writes: Withdrawal,
@@ -81,6 +84,19 @@ impl HeadEdit<'_> {
             left: Mark::all_targets(&self.session, left)?,
             writes,
         })
+    }
+
+    /// For a refusal to revert the `withdrawals`, which are final here.
+    pub(super) fn way_to_restore(&self, withdrawals: &BTreeSet<CommitId>) -> Result<String> {
+        let mut withdrawn = BTreeSet::new();
+        for &id in withdrawals {
+            withdrawn.extend(Mark::all_targets(&self.session, self.retained(id)?.marks)?);
+        }
+        let picks = withdrawn.iter().take(MOST_NAMED).map(|id| format!("`larch cherry-pick {}`", id.short()));
+        Ok(format!(
+            "To restore that work, run {}. If it was a crew that took it back, a depot can revert that once it has merged",
+            picks.format(", then ")
+        ))
     }
 
     /// A slip that its crew took back was never reviewed, so it must not come in by cancelling that.

@@ -8,11 +8,10 @@ use larch_history::{Change, CommitId, HeldCommit, Purpose, SaveSpan, SavedWrite,
 use larch_tree::KeyRange;
 
 use super::revert_losses::{Losses, still_shown};
+use super::revert_plan::MOST_NAMED;
 use crate::replica::dates::arrivals::Order;
 use crate::replica::{Branch, HeadEdit, Snapshot, current};
 use crate::{Error, Result};
-
-const MOST_NAMED: usize = 10;
 
 /// Which writes [`Branch::revert_some`] withdraws. It needs a commit or an author.
 #[derive(Clone, Debug)]
@@ -156,7 +155,7 @@ impl Branch {
         let ((commits, keys), kept_withdrawals) =
             (plan.losses(&edit.session)?, Vec::from_iter(plan.left.clone()));
         let Some(work) = plan.work(&commits) else {
-            return Err(nothing_to_revert(&self.name, &Chosen { targets, dated_outside }, &kept_withdrawals));
+            return Err(nothing_to_revert(&edit, &Chosen { targets, dated_outside }, &plan.left)?);
         };
         let losses = Losses::of(&edit, &targets, plan.standing(), which.list_writes)?;
         let selection = which.selection();
@@ -194,14 +193,20 @@ struct Chosen {
     dated_outside: Vec<CommitId>,
 }
 
-fn nothing_to_revert(branch: &str, Chosen { targets, dated_outside }: &Chosen, kept: &[CommitId]) -> Error {
+fn nothing_to_revert(
+    edit: &HeadEdit,
+    Chosen { targets, dated_outside }: &Chosen,
+    kept: &BTreeSet<CommitId>,
+) -> Result<Error> {
     let list = |ids: &[CommitId]| ids.iter().take(MOST_NAMED).map(|id| id.short()).join(", ");
-    let mut text = match (&targets[..], kept) {
-        ([], _) => format!("no such commit is on {branch}; `larch log --author NAME` lists them"),
+    let mut text = match (&targets[..], &Vec::from_iter(kept.clone())[..]) {
+        ([], _) => format!("no such commit is on {}; `larch log --author NAME` lists them", edit.name),
         (_, []) => "those commits have no write in that range, or it has been taken back already".into(),
-        _ => format!(
-            "any writes there have been taken back already, and the put-backs and reverts in {} are final here",
-            list(kept)
+        (_, ids) => format!(
+            "all that is left to revert there takes other work back, and the put-backs and reverts in {} are final \
+             here. {}",
+            list(ids),
+            edit.way_to_restore(kept)?
         ),
     };
     if !dated_outside.is_empty() {
@@ -211,7 +216,7 @@ fn nothing_to_revert(branch: &str, Chosen { targets, dated_outside }: &Chosen, k
             list(dated_outside)
         );
     }
-    Error::Invalid(text)
+    Ok(Error::Invalid(text))
 }
 
 impl HeadEdit<'_> {

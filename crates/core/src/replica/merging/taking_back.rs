@@ -77,9 +77,9 @@ impl HeadEdit<'_> {
                 Some(last) => Err(taken_back_already(target.id, last)),
                 None if plan.left.is_empty() => Ok(false),
                 None => Err(Error::Invalid(format!(
-                    "commit {} only takes other work back, and that is final here; to restore the work, cherry-pick \
-                     it. If it is a crew's commit, a depot can revert it once it has merged",
-                    target.id.short()
+                    "commit {} only takes other work back, and that is final here. {}",
+                    target.id.short(),
+                    self.way_to_restore(&plan.left)?
                 ))),
             };
         }

@@ -50,8 +50,8 @@ pub(super) fn run_between(session: &Session, first: CommitId, last: CommitId) ->
     Ok(found)
 }
 
-/// Marks those of `commits` that are held as let through.
-pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Result<()> {
+/// Marks those of `commits` that are held as let through, and gives them in order.
+pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Result<Vec<CommitId>> {
     let (states, mut batch, mut named) = (Commits::read(session)?, Batch::default(), Vec::new());
     for &id in commits {
         named.extend((states.state(id)? == CommitState::Held).then_some(id));
@@ -61,13 +61,14 @@ pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Resu
     let mut last = BTreeSet::new();
     require_no_barred_rejection(evidence, &held, commits)?;
     require_no_rejected_land(evidence, &held)?;
-    for held in held {
+    for held in &held {
         APPROVED.set(&mut batch, &held.id, &());
         held.commit.parents.iter().for_each(|&parent| _ = last.remove(&(parent, held.author().to_owned())));
         last.insert((held.id, held.author().to_owned()));
     }
     commit_if_any(session, batch)?;
-    FreshStarts::after(last.into_iter().map(|(id, _)| id), depot.now()).store(depot)
+    FreshStarts::after(last.into_iter().map(|(id, _)| id), depot.now()).store(depot)?;
+    Ok(held.iter().map(|it| it.id).collect())
 }
 
 /// A rejection of part of a commit waits with the rest, so it is barred if its depot is revoked meanwhile.

@@ -12,7 +12,7 @@ use super::days::date_of;
 use super::evidence::Evidence;
 use super::prefix::{Limits, Waiting};
 use super::rejections::Rejection;
-use super::signed_holds::{Attention, Relief, relief_along};
+use super::signed_holds::{Attention, Relief, SignedHold, relief_along};
 use super::totals::Counting;
 use super::{Hold, HoldReason, ReviewPolicy, Vouched};
 use crate::replica::commits::Commits;
@@ -67,6 +67,14 @@ struct Candidates {
     ids: BTreeSet<CommitId>,
     /// Those of them that some depot has merged, in a ledger all of which could merge with them.
     vouched: OnceCell<BTreeSet<CommitId>>,
+}
+
+/// What mainline lacks of a ledger that some depot has had.
+pub(super) struct KnownLedger {
+    pub commits: Vec<CommitId>,
+    /// Once a depot's key is revoked, a thief may have given a van its ledger. That vouches only for what a sound depot has
+    /// signed as accepted.
+    pub is_trusted: bool,
 }
 
 impl<'a> Reviewer<'a> {
@@ -271,12 +279,15 @@ impl<'a> Reviewer<'a> {
         }
         let (session, ledger) = (self.evidence.sight.session, self.evidence.mainline.ledger);
         let mut vouched = BTreeSet::new();
-        for theirs in self.read_ledgers()? {
+        let roster = self.replica.roster(session)?;
+        for KnownLedger { commits: theirs, is_trusted } in self.read_ledgers()? {
             // A commit that was written off here may be the rejection that let the rest through there.
             let others =
                 theirs.iter().filter(|it| !all.ids.contains(it)).map(|it| ledger.has_merged(session, *it));
             if !others.process_results(|mut merged| merged.contains(&false))? {
-                vouched.extend(theirs);
+                vouched.extend(
+                    theirs.into_iter().filter(|&id| is_trusted || SignedHold::is_accepted(&roster, id)),
+                );
             }
         }
         Ok(all.vouched.get_or_init(|| vouched).contains(&id))
@@ -285,21 +296,24 @@ impl<'a> Reviewer<'a> {
     /// What mainline lacks of each ledger that some depot is known to have had.
     ///
     /// Depots tell each other their ledgers, and each commit names one. But no depot has signed that, so the word of a
-    /// member whose work is all reviewed does not count. Nor does any van's once a depot's key is revoked, since a thief
-    /// may have given it that ledger.
-    fn read_ledgers(&self) -> Result<Vec<Vec<CommitId>>> {
+    /// member whose work is all reviewed does not count.
+    fn read_ledgers(&self) -> Result<Vec<KnownLedger>> {
         let (sight, ledger) = (&self.evidence.sight, self.evidence.mainline.ledger);
         let roster = self.replica.roster(sight.session)?;
-        let mut ledgers = Vouched::all(sight.session, ledger, &roster)?;
+        let told = Vouched::all(sight.session, ledger, &roster)?.into_iter();
+        let mut ledgers = Vec::from_iter(told.map(|commits| KnownLedger { commits, is_trusted: true }));
         let (mut compared, trusts_vans) = (BTreeSet::new(), roster.revoked_depots().is_empty());
         for id in INBOX.keys(sight.session)? {
             let held = sight.commit(id)?;
             // A footing's ledger was never any depot's.
-            let counts = (trusts_vans || held.commit.certificate.role() == Role::Depot)
-                && !self.policy.members.contains(held.author())
+            let counts = !self.policy.members.contains(held.author())
                 && !held.commit.rules.has::<larch_history::Footing>();
-            if counts && compared.insert(held.commit.ledger) {
-                ledgers.push(ledger.difference(sight.session, held.ledger)?.gained);
+            let is_trusted = trusts_vans || held.commit.certificate.role() == Role::Depot;
+            if counts && compared.insert((held.commit.ledger, is_trusted)) {
+                ledgers.push(KnownLedger {
+                    commits: ledger.difference(sight.session, held.ledger)?.gained,
+                    is_trusted,
+                });
             }
         }
         Ok(ledgers)

@@ -13,6 +13,7 @@ use larch_tree::KeyRange;
 
 use super::ReviewPolicy;
 use super::evidence::{Evidence, Write};
+use super::holding::KnownLedger;
 use super::limits::Load;
 use super::rejections::Rejection;
 use crate::Result;
@@ -27,13 +28,14 @@ impl Evidence<'_> {
         &self,
         policy: &ReviewPolicy,
         ready: &BTreeSet<CommitId>,
-        read_ledgers: impl Fn() -> Result<Vec<Vec<CommitId>>>,
+        read_ledgers: impl Fn() -> Result<Vec<KnownLedger>>,
     ) -> Result<BTreeSet<CommitId>> {
         let (all, mut found) = (Commits::rejections(self.sight.session)?, BTreeSet::new());
         for &id in all.iter().filter(|id| ready.contains(id)) {
             let late = self.sight.commit(id)?;
             let Some(&target) = self.targets_of(&late)?.first() else { continue };
-            let lacks_it = |ledger: &Vec<CommitId>| ledger.contains(&target) && !ledger.contains(&id);
+            let lacks_it =
+                |it: &KnownLedger| it.is_trusted && it.commits.contains(&target) && !it.commits.contains(&id);
             if self.sight.has_merged(late.ledger, target)?
                 || !self.sight.has_merged(self.mainline.ledger, target)?
                     && !read_ledgers()?.iter().any(lacks_it)

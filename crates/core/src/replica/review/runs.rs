@@ -121,6 +121,14 @@ impl Evidence<'_> {
         let follows = !is_all_gone && self.follows_rejected(held, &write, unheard)?;
         let is_an_undo = follows && write.mark.is_none() && self.undoes_rejected(held, &write.key, &marks)?;
         let follows = is_over_rejected || follows && !is_an_undo;
+        // Taking back a write that merged only along with its rejection changes nothing.
+        let mut targets = Vec::new();
+        for &id in write.targets() {
+            let is_gone = marks.iter().any(|it| it.withdraws_all_of(id))
+                && self.sight.has_merged(self.mainline.ledger, id)?;
+            targets.extend((!is_gone).then_some(id));
+        }
+        let is_an_undo = is_an_undo || !follows && targets.is_empty() && !write.targets().is_empty();
         let is_void = is_all_gone || is_an_undo || !follows && write.is_idle();
         let doubt = match follows {
             true => Some(HoldReason::FollowsRejected),
@@ -139,7 +147,7 @@ impl Evidence<'_> {
             } else {
                 [&write.old, &write.new].map(name)
             },
-            targets: if is_a_write { Vec::new() } else { write.targets().into() },
+            targets: if is_a_write { Vec::new() } else { targets },
             is_put_back: matches!(write.mark, Some(Mark::PutBack(_))),
             is_void,
             rejected: gone,

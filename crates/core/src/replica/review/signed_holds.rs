@@ -23,9 +23,10 @@ use crate::replica::{current, days};
 use crate::tables::INBOX;
 use crate::{Replica, Result};
 
-/// A change of policy tells every member of the rejections of so many days, up to so many. Depots meet more often.
+/// A change of policy tells every member of the rejections of so many days. Depots meet more often.
 const REJECTION_DAYS: u32 = 14;
-const MOST_REJECTIONS_TOLD: usize = 32;
+/// One command tells every member of no more commits than this, since small devices must store each decision.
+const MOST_TOLD: usize = 32;
 
 /// What a depot has signed about one commit. It is stored, so add variants only at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,16 +103,31 @@ impl SignedHold {
     }
 
     /// Records an operator's acceptance of those `commits` that any depot has held.
-    pub fn sign_acceptance(depot: &Replica, commits: &[CommitId]) -> Result<()> {
+    ///
+    /// Once a depot's key is revoked, no van's ledger shows a restored depot what it had let through. So every member then
+    /// keeps the decision, for the first few of the commits that were `held` here.
+    pub fn sign_acceptance(depot: &Replica, commits: &[CommitId], held: &[CommitId]) -> Result<()> {
         let roster = depot.roster(&depot.session()?)?;
-        let is_due = |id: &&CommitId| {
-            let signed = SignedHold::about(&roster, **id);
-            !signed.is_empty() && !signed.contains(&SignedHold::Accepted)
-        };
-        SignedHold::add_all(
-            depot,
-            &commits.iter().filter(is_due).map(|id| (*id, SignedHold::Accepted)).collect_vec(),
-        )
+        let told = if roster.revoked_depots().is_empty() { 0 } else { held.len().min(MOST_TOLD) };
+        let mut due = Vec::new();
+        for &id in commits {
+            let signed = SignedHold::about(&roster, id);
+            match held[..told].contains(&id) {
+                _ if signed.contains(&SignedHold::Accepted) => {}
+                true => due.push((id, Audience::Everyone)),
+                false => due.extend((!signed.is_empty()).then_some((id, Audience::Depots))),
+            }
+        }
+        if due.is_empty() {
+            return Ok(());
+        }
+        Decider::at(depot, |_, decider| {
+            due.iter().try_for_each(|&(id, to)| decider.add(SignedHold::topic(id), to, &SignedHold::Accepted))
+        })
+    }
+
+    pub(super) fn is_accepted(roster: &Roster, commit: CommitId) -> bool {
+        SignedHold::about(roster, commit).contains(&SignedHold::Accepted)
     }
 
     fn add_all(depot: &Replica, new: &[(CommitId, SignedHold)]) -> Result<()> {
@@ -254,7 +270,7 @@ impl Evidence<'_> {
         if new.clone().and(old.clone()) == *new {
             return Ok(());
         }
-        for id in Commits::rejections(session)?.into_iter().k_largest(MOST_REJECTIONS_TOLD) {
+        for id in Commits::rejections(session)?.into_iter().k_largest(MOST_TOLD) {
             let Some(rejection) = self.sight.find(id)? else { continue };
             if now.saturating_sub(rejection.commit.summary.time) < days(REJECTION_DAYS)
                 && let Some(&first) = self.targets_of(&rejection)?.first()
