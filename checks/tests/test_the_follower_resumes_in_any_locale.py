@@ -6,7 +6,6 @@ import urllib.request
 from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
-from typing import NoReturn
 
 import pytest
 
@@ -19,14 +18,27 @@ def connect_to_sql_ascii(_: str, client_encoding: str | None = None) -> nullcont
     return nullcontext(SimpleNamespace(execute=lambda _: row, commit=lambda: None))
 
 
-def test_it_sends_the_cursor_that_it_stored(monkeypatch: pytest.MonkeyPatch) -> None:
-    def end_with_the_url(request: urllib.request.Request, timeout: float) -> NoReturn:
-        sys.exit(request.full_url)
+def connect_to_an_empty_one(_: str, client_encoding: str | None = None) -> nullcontext[SimpleNamespace]:
+    no_row, table = SimpleNamespace(fetchone=lambda: None), SimpleNamespace(copy=lambda _: nullcontext())
+    return nullcontext(SimpleNamespace(execute=lambda *_: no_row, cursor=lambda: table, commit=lambda: None))
 
-    psycopg = SimpleNamespace(connect=connect_to_sql_ascii, Connection=object, OperationalError=OSError)
+
+@pytest.mark.parametrize(
+    ("connect", "since"), [(connect_to_sql_ascii, "stored"), (connect_to_an_empty_one, "stamp.mainline")]
+)
+def test_it_watches_from_the_cursor_that_it_stored_or_scanned(
+    monkeypatch: pytest.MonkeyPatch, connect: object, since: str
+) -> None:
+    def end_at_the_watch(request: urllib.request.Request, timeout: float) -> SimpleNamespace:
+        if not request.full_url.endswith("/scan"):
+            sys.exit(request.full_url)
+        headers = {"Larch-Stamp": "stamp", "Larch-Cursor": "stamp.mainline"}
+        return SimpleNamespace(headers=headers, read=lambda _: b"", length=0)
+
+    psycopg = SimpleNamespace(connect=connect, Connection=object, OperationalError=OSError)
     monkeypatch.setitem(sys.modules, "psycopg", psycopg)
-    monkeypatch.setattr(urllib.request, "urlopen", end_with_the_url)
+    monkeypatch.setattr(urllib.request, "urlopen", end_at_the_watch)
     monkeypatch.setattr(sys, "argv", [EXAMPLE.name, "http://depot", "dbname=land"])
     monkeypatch.setenv("LARCH_TOKEN", "token")
-    with pytest.raises(SystemExit, match=r"/v1/watch\?since=stored$"):
+    with pytest.raises(SystemExit, match=rf"/v1/watch\?since={since}$"):
         runpy.run_path(str(EXAMPLE))

@@ -42,7 +42,8 @@ def field(row: dict[str, str], name: str) -> bytes:
 
 def load(database: psycopg.Connection) -> str:
     scan = get("scan")
-    stamp = scan.headers["Larch-Stamp"]
+    # A stamp expires if the load is slow. From a cursor, a depot can make that version again.
+    cursor = scan.headers["Larch-Cursor"]
     database.execute("DELETE FROM larch_records")
     with database.cursor().copy("COPY larch_records FROM STDIN") as table:
         rest = b""
@@ -54,8 +55,8 @@ def load(database: psycopg.Connection) -> str:
     # Behind a proxy, only the bytes that are still due may show that the scan was cut.
     if rest or scan.length:
         raise ConnectionError("the scan was cut short")
-    database.execute("INSERT INTO larch_position VALUES (%s)", [stamp])
-    return stamp
+    database.execute("INSERT INTO larch_position VALUES (%s)", [cursor])
+    return cursor
 
 
 def start_over(database: psycopg.Connection) -> None:

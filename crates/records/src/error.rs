@@ -34,7 +34,7 @@ pub enum Error {
     #[error("the key \"{}\" is in conflict, so its value is only provisional", .key.escape_ascii())]
     Provisional { key: Bytes },
     #[error(
-        "that cursor has expired, or is not one of this replica's; read the data afresh, and watch from that read's stamp"
+        "that cursor has expired, or is not one of this replica's; read the data afresh, and watch from that read's cursor"
     )]
     Expired,
     #[error("this replica holds only some ranges of keys, and not {0}")]

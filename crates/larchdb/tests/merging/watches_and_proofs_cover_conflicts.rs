@@ -585,3 +585,21 @@ fn a_cursor_at_a_sound_version_outlasts_a_rescue_or_a_repair() {
         assert_eq!(seen.map(|stamp| resumed(&van, &stamp).unwrap().len()), [2, 1]);
     }
 }
+
+#[test]
+fn a_fresh_cursor_resumes_though_only_its_branch_still_has_its_mainline() {
+    let fleet = Fleet::with_keys(3);
+    let van = fleet.van("van-1");
+    van.set_settings(&Settings { version_days: 0, change_days: 0 }).unwrap();
+    let trial = van.create_branch("trial", "main").unwrap();
+    trial.put(key(1), "meadow").unwrap();
+    for day in 0..3 {
+        home(&fleet.depot).put(key(2), format!("day {day}")).unwrap();
+        fleet.sync(&van);
+        (day == 0).then(|| trial.merge("main").unwrap());
+    }
+    van.gc().unwrap();
+    let cursor = trial.snapshot().unwrap().watch_cursor();
+    assert!(cursor.ends_with(".guess"), "{cursor}");
+    assert!(van.watch_since("trial", &cursor).unwrap().poll().unwrap().is_none());
+}

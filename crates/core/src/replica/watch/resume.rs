@@ -69,7 +69,7 @@ impl Snapshot {
         let mut head = BranchHead { tips: Vec::new(), ..self.head.clone() };
         if cursor.contains(HAS_GUESSES) {
             (head.mainline, head.tips) =
-                origin_by(&self.session, cursor, dates::any_mainline)?.ok_or(Error::Expired)?;
+                origin_by(&self.session, cursor, mainline_of_any_age)?.ok_or(Error::Expired)?;
         }
         let unmerged = Change { before: head.mainline.version, after: head.working };
         match self.guesses_of(&head, cursor.ends_with(HAS_GUESSED_SAVES).then_some(unmerged)) {
@@ -82,6 +82,14 @@ impl Snapshot {
 /// The mainline and the commits that a cursor names, if they are known here.
 pub(crate) fn origin_in(session: &Session, cursor: &str) -> Result<Option<(Mainline, Vec<CommitId>)>> {
     origin_by(session, cursor, retained)
+}
+
+/// A branch or a tag may still be on a mainline that is otherwise dropped.
+fn mainline_of_any_age(session: &Session, id: MainlineId) -> Result<Option<Mainline>> {
+    let heads =
+        tables::BRANCHES.all(session).chain(tables::TAGS.all(session)).map_ok(|(_, head)| head.mainline);
+    let under_a_head = heads.process_results(|mut all| all.find(|it| it.id() == id))?;
+    under_a_head.map_or_else(|| dates::any_mainline(session, id), |it| Ok(Some(it)))
 }
 
 fn origin_by(
@@ -104,7 +112,7 @@ fn origin_by(
 impl Replica {
     /// The version that `since` names, for a watch of `branch`. A depot makes its mainline again if need be.
     pub(super) fn resume_point_at_any_age(&self, branch: &str, since: &str) -> Result<Snapshot> {
-        let mut version = self.resume_point_by(branch, since, dates::any_mainline)?;
+        let mut version = self.resume_point_by(branch, since, mainline_of_any_age)?;
         if let Some(rest) = since.strip_prefix(&version.stamp().to_string()) {
             // A version that the branch has left is found with today's ranges, which its watcher may never have read.
             let has_other_ranges = match rest.split(SEPARATOR).find(|hint| hint.starts_with(IN_RANGES)) {
