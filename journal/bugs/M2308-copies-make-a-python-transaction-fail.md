@@ -6,6 +6,7 @@
 
 **Cause.** By reading: the Python package keeps its own clone of the transaction's first snapshot, which pins the store, so the copies free nothing.
 
-**Fix.** None yet. Letting go of that snapshot when the block ends would break programs that read `transaction.start` afterwards.
+**Fix.** If the save finds the disk full, the transaction lets go of that snapshot and saves again, provided that the branch is still as the block read it.
+Letting go at the end of every block would have broken programs that read `transaction.start` afterwards. Now that fails only where the save itself used to.
 
-**Test.** `checks/open_bugs/second-copies-fail-a-python-transaction.py`, which is expected to fail.
+**Test.** `python/tests/test_a_full_van_takes_a_transaction.py`.

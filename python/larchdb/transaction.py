@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from itertools import chain
 from operator import itemgetter
+from typing import TYPE_CHECKING, NoReturn
 
 from ._mapping import Entries, Writable, updates
 from ._native import to_bytes
@@ -20,6 +21,13 @@ class Transaction(Writable):
 
     def __init__(self, start: Snapshot, writes: dict[bytes, bytes | None]) -> None:
         self.start, self._writes, self._has_ended = start, writes, False
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> NoReturn:
+            if name == "start":
+                raise InvalidError("the transaction has ended, and a full disk needed the room of its start")
+            raise AttributeError(f"a transaction has no attribute {name!r}")
 
     def _atomically(self) -> AbstractContextManager["Transaction"]:
         return nullcontext(self)

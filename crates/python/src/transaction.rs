@@ -5,7 +5,7 @@
 
 use std::sync::mpsc;
 
-use larchdb::Edit;
+use larchdb::{Edit, ErrorKind};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -17,12 +17,20 @@ use crate::exit::Exit;
 use crate::fork::Unforked;
 use crate::owners::Owner;
 use crate::snapshot::Snapshot;
-use crate::waiting::{Job, panicked, receive};
+use crate::waiting::{Job, interruptibly, panicked, receive};
+
+/// A save that found the disk full.
+struct NoRoom {
+    full: larchdb::Error,
+    /// It expects the version that the block read.
+    unchanged: larchdb::Branch,
+    edits: Vec<Edit>,
+}
 
 struct Open {
     /// Dropping this gives the transaction up.
     to_save: mpsc::Sender<Vec<Edit>>,
-    job: Job<larchdb::Snapshot>,
+    job: Job<Option<NoRoom>>,
     owner: Owner,
     /// What the block sees, and where that keeps its writes.
     entries: Py<PyAny>,
@@ -63,7 +71,13 @@ impl Transaction {
         }
         // The helper now frees the lock by itself, so a signal handler may wait for it.
         drop((to_save, owner));
-        job.finish(py).map(drop)
+        let Some(NoRoom { full, unchanged, edits }) = job.finish(py)? else { return Ok(()) };
+        // The block's first version keeps on the disk whatever has given way to the save.
+        entries.bind(py).delattr("start")?;
+        interruptibly(py, move |abandoned| match abandoned.guard_branch(&unchanged).save(edits) {
+            Err(error) if error.kind() == ErrorKind::HeadMoved => Err(full.into()),
+            saved => Ok(saved.map(drop)?),
+        })
     }
 }
 
@@ -76,16 +90,25 @@ impl Transaction {
         let owner = Owner::claim(py, folder)?;
         let ((begun, mut start), (to_save, saved)) = (mpsc::channel(), mpsc::channel::<Vec<Edit>>());
         let job = Job::start(move || {
-            Ok(branch.transaction(|transaction| {
+            let mut tried = None;
+            let outcome = branch.transaction(|transaction| {
                 _ = begun.send(transaction.start().clone());
-                for Edit { key, value } in saved.recv().unwrap_or_default() {
+                let (_, edits) =
+                    tried.insert((transaction.start().stamp(), saved.recv().unwrap_or_default()));
+                for Edit { key, value } in edits.iter().cloned() {
                     match value {
                         Some(value) => transaction.put(key, value),
                         None => transaction.delete(key),
                     }
                 }
                 Ok::<_, larchdb::Error>(())
-            })?)
+            });
+            match (outcome, tried) {
+                (Err(full), Some((stamp, edits))) if full.is_full_disk() => {
+                    Ok(Some(NoRoom { full, unchanged: branch.expecting(stamp), edits }))
+                }
+                (outcome, _) => Ok(outcome.map(|_| None)?),
+            }
         })?;
         let Some(start) = receive(py, &mut start)? else { return job.finish(py).and(Err(panicked().into())) };
         let writes = PyDict::new(py);

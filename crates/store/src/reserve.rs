@@ -88,8 +88,7 @@ impl Reserve {
         if !loans.is_empty() {
             let is_lent_here = loans.iter().any(|it| it.thread.is_none_or(|it| it == thread::current().id()));
             let needed = loans.iter().map(|it| it.bytes).sum::<u64>() + u64::from(added);
-            let may_write = is_lent_here || self.directory.disk.free_bytes(&self.directory.root)? >= needed;
-            return if may_write { Ok(()) } else { Err(Error::Full) };
+            return if is_lent_here { Ok(()) } else { self.require_free(needed) };
         }
         let file = self.directory.open(RESERVE, Access::Create)?;
         let (least, most) = (self.least(), self.most());
@@ -100,11 +99,16 @@ impl Reserve {
         // `cp` copies the reserve as a hole.
         if size < wanted || file.has_holes()? {
             if !file.try_lock(Lock::Shared)? {
-                return Err(Error::Full);
+                // A collection is using the reserve, and needs no more than its largest size.
+                return self.require_free(most + u64::from(added));
             }
             file.allocate(wanted)?;
         }
         Ok(())
+    }
+
+    fn require_free(&self, bytes: u64) -> Result<()> {
+        if self.directory.disk.free_bytes(&self.directory.root)? >= bytes { Ok(()) } else { Err(Error::Full) }
     }
 
     /// Brings the reserve back to about a quarter of the store, after a collection that has `freed` so many bytes.
@@ -156,7 +160,7 @@ impl Reserve {
         }
     }
 
-    /// Frees the room until the result is dropped. Meanwhile no writer may take more.
+    /// Frees the room until the result is dropped. Meanwhile writers may take only what is free beside it.
     pub fn release(&self) -> Result<Released> {
         let file = self.directory.open(RESERVE, Access::Create)?;
         file.lock(Lock::Exclusive)?;

@@ -97,6 +97,8 @@ impl Branch {
         let bytes = edits.iter().flat_map(|edit| &edit.value).map(Bytes::len).sum::<usize>();
         (edits.len() <= MOST_EDITS_AT_ONCE && bytes <= MOST_BYTES_AT_ONCE && room.is_ample_for(need))
             .then_some(())?;
+        // The log's locks cannot be tried, and a process that is suspended keeps them.
+        self.replica.store().is_open_elsewhere().ok().filter(|is_open| !is_open)?;
         let _room = room.set_aside(need.least);
         self.replica
             .0

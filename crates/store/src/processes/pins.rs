@@ -56,7 +56,7 @@ pub(crate) struct Pins {
 }
 
 impl Pins {
-    /// Whether any other process has the store open. The caller holds the door.
+    /// Whether any other process has the store open. The answer holds only while the caller holds the door.
     pub fn are_others_present(file: &LockFile) -> Result<bool> {
         Ok(file.locks.is_held_by_another(1..LOCKABLE / 2)?)
     }

@@ -1,10 +1,11 @@
 //! A full disk gives a clear error, loses nothing, and leaves a way out.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use larch_store::{Error, MemoryDisk, Store};
+use larch_store::{Disk, Error, MemoryDisk, Store};
 
+use crate::hooked_disk::HookedDisk;
 use crate::support::*;
 
 #[test]
@@ -114,4 +115,26 @@ fn room_that_one_thread_has_borrowed_is_of_no_use_to_another() {
     assert!(saves(300) > 1);
     disk.set_capacity(None);
     assert_eq!(by_another_thread(400), 100);
+}
+
+#[test]
+fn saves_go_on_beside_a_collection_as_soon_as_room_comes_back() {
+    let (disk, writer) = new_store();
+    (0..12).for_each(|n| _ = save(&writer, &format!("tag/{}", n / 3), &entries(0..400, n)).unwrap());
+    let (full, outcomes) = (disk.clone(), Arc::new(OnceLock::new()));
+    let noted = outcomes.clone();
+    let hooked = HookedDisk::before_removals(disk.clone(), move || {
+        if full.file_len(&Path::new(DIR).join("reserve")).unwrap() == 0 {
+            noted.get_or_init(|| {
+                let while_full = save(&writer, "head", &entries(0..4000, 20)).is_ok();
+                full.set_capacity(None);
+                [while_full, save(&writer, "head", &entries(0..4000, 21)).is_ok()]
+            });
+        }
+    });
+    let collector = Store::open_with(hooked, Path::new(DIR), TINY).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    collector.collect().unwrap();
+    assert_eq!(outcomes.get(), Some(&[false, true]));
+    assert_eq!(load(&collector, "head").unwrap(), entries(0..4000, 21));
 }

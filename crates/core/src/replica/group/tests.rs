@@ -201,3 +201,12 @@ fn a_save_at_once_is_an_ordinary_one_or_does_nothing() {
     assert_eq!(shown(&branch.save_at_once(&edits).unwrap().unwrap()), "b=2");
     assert_eq!(shown(&branch.snapshot().unwrap()), "b=2");
 }
+
+#[test]
+fn no_save_is_made_at_once_while_another_process_could_hold_the_log() {
+    let (dir, branch) = branch();
+    let other = Replica::open(dir.path().join("depot")).unwrap();
+    assert!(branch.save_at_once(&[Edit::put("a", "1")]).is_none());
+    drop(other);
+    assert_eq!(shown(&branch.save_at_once(&[Edit::put("a", "1")]).unwrap().unwrap()), "a=1 b=0");
+}
