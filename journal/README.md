@@ -190,6 +190,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Hot keys, large values in scans, and the GIL](hot-keys.md)
 - [The HTTP server: threads, tags and the token](http-server.md)
 - [Metrics without a crate](metrics-without-a-crate.md)
+- [Failures that no caller hears of](failures-that-no-caller-hears-of.md)
 - [What an operator is shown, and how a depot is backed up](watching-a-fleet.md)
 
 ## Releases and formats

@@ -23,7 +23,7 @@ Seven bugs had that cause, from [F2058](bugs/F2058-a-checked-in-split-took-half-
 A corrected outline in the file still merges with another crew's edit of a field, which the reference has always promised. A commit would conflict.
 
 **What stays.** If other work changes a key and then writes the file's old value again, the edit replaces that value, where a commit would conflict. A van may get both writes in one step, which then shows nothing.
-Only a commit on the old version would find that. [A script](../checks/open_bugs/a-file-replaces-a-value-that-was-saved-again.py) shows it.
+Only a commit on the old version would find that. A van knows which commits have come since an export, but not their keys. So it would have to mark every edit of such a file for the depot to judge, and show all of them as provisional. [A script](../checks/open_bugs/a-file-replaces-a-value-that-was-saved-again.py) shows it.
 
 ## Every edit by field
 

@@ -21,5 +21,5 @@ pub fn fold_deletions(replica: &Replica) {
         }
         Ok(())
     };
-    _ = fold().inspect_err(|error| tracing::debug!(%error, "the record of deleted keys stays behind"));
+    _ = fold().inspect_err(|error| replica.carry_on_after("recording deleted keys", error));
 }

@@ -19,6 +19,7 @@ mod decisions;
 mod default_branch;
 pub mod deletions;
 mod duties;
+pub mod failures;
 mod folder;
 mod group;
 mod guard;
@@ -146,6 +147,7 @@ struct Shared {
     saves: group::SaveQueues,
     room: room::Accounts,
     findings: review::Findings,
+    failures: Arc<failures::Failures>,
     /// An earlier release's backup is upgraded only once it is written to.
     is_upgrade_due: AtomicBool,
     has_looked_for_copy: AtomicBool,
@@ -271,6 +273,7 @@ impl Replica {
             roster,
             saves: Default::default(),
             findings: Default::default(),
+            failures: Default::default(),
             is_upgrade_due: AtomicBool::new(false),
             has_looked_for_copy: AtomicBool::new(false),
             has_recalled: AtomicBool::new(false),

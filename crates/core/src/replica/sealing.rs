@@ -45,7 +45,7 @@ impl Replica {
 
     pub(crate) fn room_to_seal(&self, branch: &str) -> Result<RoomToSeal> {
         let copy_bytes = self.room_for_a_copy(branch)?;
-        let note = |error: crate::Error| tracing::debug!(%error, "no room could be made to seal saves");
+        let note = |error: crate::Error| self.carry_on_after("making room for a commit", &error);
         // A try that failed has left its copy behind.
         if !self.room().fits(copy_bytes)? {
             _ = self.gc().map_err(note);

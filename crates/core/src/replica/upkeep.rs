@@ -86,7 +86,8 @@ impl Replica {
                 COMMITS_ASIDE.all(&session).next().is_some() || PACKS_ASIDE.all(&session).next().is_some();
             if has_any && self.may_tidy() { self.take_back_set_aside() } else { Ok(()) }
         };
-        _ = take_back().inspect_err(|error| tracing::debug!(%error, "commits stay set aside"));
+        _ = take_back()
+            .inspect_err(|error| self.carry_on_after("taking back commits that were set aside", error));
     }
 
     /// Checking a copy must change nothing in it.

@@ -7,10 +7,14 @@ use crate::http_support;
 use crate::support;
 
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use cli_support::{Running, Scratch};
 use http_support::{Client, Served};
-use larchdb::{Environment, Replica};
+use larch_store::MemoryDisk;
+use larchdb::files::{ReadOptions, read};
+use larchdb::sync::Node;
+use larchdb::{Edit, Environment, Replica};
 use serde_json::json;
 
 fn serve(scratch: &Scratch) -> (Running, String, Client) {
@@ -103,4 +107,40 @@ fn a_full_disk_refuses_writes_fails_the_health_check_and_still_reads() {
     assert_eq!(client.send("PUT /v1/value?key=a", &[], noise).is(507).json()["error"], "disk");
     assert!(client.call("GET /health").is(503).text().contains("disk_full"));
     assert_eq!(client.ok("GET /v1/value?key=a").text(), "kept");
+}
+
+#[test]
+fn a_failure_that_no_caller_hears_of_shows_unless_the_disk_is_only_full() {
+    let import_after = |fault: &dyn Fn(&MemoryDisk)| {
+        let (disk, dir) = (MemoryDisk::new(), tempfile::tempdir().unwrap());
+        let depot = support::in_memory(&disk);
+        for edit in [Edit::put("a", "1"), Edit::put("b", "1"), Edit::delete("a")] {
+            support::commit_edit(&support::home(&depot), edit);
+            depot.integrate().unwrap();
+        }
+        let node = Node::new(&depot, Arc::new(drop)).unwrap();
+        let file = read(&br#"{"key":"c","value":"1"}"#[..], &ReadOptions::default(), dir.path());
+        fault(&disk);
+        // It first brings the record of deleted keys up to date, and is right without that.
+        _ = support::home(&depot).import_file(file.unwrap(), false, || Ok(()));
+        disk.set_capacity(None);
+        let health = node.health().unwrap();
+        [
+            health.problems().contains(&"failing"),
+            health.failures.iter().any(|it| it.task == "recording deleted keys"),
+        ]
+    };
+    assert_eq!(import_after(&|disk| disk.fail_after(0)), [true; 2]);
+    assert_eq!(import_after(&|disk| disk.set_capacity(Some(disk.used_bytes()))), [false; 2]);
+}
+
+#[test]
+fn so_does_a_panic_in_any_thread() {
+    let served = Served::new();
+    Node::new(&served.replica, Arc::new(drop)).unwrap().count_panics();
+    assert!(std::thread::spawn(|| panic!("a bug")).join().is_err());
+    assert!(served.client.call("GET /health").is(503).text().contains("failing"));
+    assert!(
+        served.client.ok("GET /metrics").text().contains("failures_total{task=\"a task that panicked\"}")
+    );
 }

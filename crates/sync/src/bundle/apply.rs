@@ -150,7 +150,7 @@ impl Replica {
             let is_whole = header.legs.first().is_some_and(|leg| leg.from == Mainline::default().id());
             if maker.role() == Role::Van && !is_whole && left_out == 0 {
                 let noted = note_bundle(self, maker.name(), header.mainline_commits);
-                _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note what a van has left"));
+                _ = noted.inspect_err(|error| self.carry_on_after("noting a van's bundle", error));
             }
         }
         let is_stranded = self.take_outlook(&header, &maker)?;

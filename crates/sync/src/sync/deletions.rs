@@ -37,7 +37,7 @@ impl Node {
         if let Some(depot) = depot
             && let Err(error) = self.ask_for_lists(depot).await
         {
-            tracing::debug!(%error, "some deleted keys stay unknown");
+            self.replica.carry_on_after("learning of deleted keys", &error);
         }
     }
 

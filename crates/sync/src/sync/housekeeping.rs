@@ -146,7 +146,7 @@ impl Node {
         }
         if load != Load::Steps && !replica.duties().keeps_history && !self.slicing.is_device() {
             _ = count_on_a_van(replica)
-                .inspect_err(|error| tracing::debug!(%error, "cannot keep running totals"));
+                .inspect_err(|error| replica.carry_on_after("keeping running totals", error));
         }
         let space = replica.room().space()?;
         let worthwhile = worthwhile(space, load, replica.duties().keeps_history);

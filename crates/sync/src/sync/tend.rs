@@ -89,7 +89,7 @@ impl Tending {
             if branch.mainline != view.mainline && followed.replace(view.mainline) != Some(view.mainline) {
                 // The saves must still be sealed and sent, whatever keeps the branch from following.
                 if let Err(error) = node.update_branch(false).await {
-                    tracing::debug!(%error, "the branch does not follow beneath its saves");
+                    node.replica.carry_on_after("following mainline beneath saves", &error);
                 }
             }
             let has_news = |now: &View| now.mainline != view.mainline || sealing(now) != when;

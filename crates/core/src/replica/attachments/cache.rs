@@ -182,6 +182,6 @@ impl Attachments<'_> {
                 Ok(())
             }
         };
-        _ = note().inspect_err(|error| tracing::debug!(%error, "the use of an attachment is not noted"));
+        _ = note().inspect_err(|error| self.0.carry_on_after("noting the use of an attachment", error));
     }
 }

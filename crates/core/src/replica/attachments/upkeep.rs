@@ -61,7 +61,7 @@ impl Attachments<'_> {
         self.mark_if_able();
         let swept =
             self.require_volume().and_then(|()| self.sweep(false)).and_then(|()| self.remove_purged_files());
-        _ = swept.inspect_err(|error| tracing::debug!(%error, "unfinished attachments stay"));
+        _ = swept.inspect_err(|error| self.0.carry_on_after("removing unfinished attachments", error));
     }
 
     /// Takes in files that have no record, as after a crash, or after a restore that left their volume as it was. Lists

@@ -109,7 +109,7 @@ impl Attachments<'_> {
                 self.0.may_tidy() && self.volume()? == Volume::Present && !self.folder().is_blank()?;
             Ok(if is_due { self.folder().mark() } else { Ok(()) }?)
         };
-        _ = mark().inspect_err(|error| tracing::debug!(%error, "the attachments' volume is not marked"));
+        _ = mark().inspect_err(|error| self.0.carry_on_after("marking the volume of attachments", error));
     }
 }
 

@@ -65,7 +65,7 @@ impl Replica {
             && roster.check_writer(author, Some(now)).is_ok()
             && let Err(error) = self.renew(author)
         {
-            tracing::debug!(%error, name = author.name(), "a renewal waits for the member's next commit");
+            self.carry_on_after("renewing an author's certificate", &error);
         }
     }
 

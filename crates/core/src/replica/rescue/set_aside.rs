@@ -212,7 +212,8 @@ impl Replica {
             let is_free =
                 |branch: &String| matches!(Lock::Branch(branch).try_take(self.store()), Ok(Some(_)));
             if branches.iter().all(is_free) {
-                _ = take_back().inspect_err(|error| tracing::debug!(%error, "saves stay set aside"));
+                _ = take_back()
+                    .inspect_err(|error| self.carry_on_after("taking back saves that were set aside", error));
             }
         };
         // A salvage was cut short.

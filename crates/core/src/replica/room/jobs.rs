@@ -113,7 +113,7 @@ impl DiskBudget<'_> {
     pub fn has_room_to_repeat(self, tries: &mut Tries) -> bool {
         let Tries { had } = *tries;
         let wanted = had.saturating_add(had / 2 + SMALL_JOB);
-        _ = self.seek_room(wanted).inspect_err(|error| tracing::debug!(%error, "cannot make room"));
+        _ = self.seek_room(wanted).inspect_err(|error| self.0.carry_on_after("making room for a job", error));
         *tries = self.tries();
         tries.had >= had.saturating_add(SMALL_JOB)
     }
@@ -247,7 +247,7 @@ impl DiskBudget<'_> {
         }
         let least = need.least.max(wanted);
         let made = self.make_room(Need { least, most: need.most.max(least) });
-        made.inspect_err(|error| tracing::debug!(%error, "cannot make room")).unwrap_or(false)
+        made.inspect_err(|error| self.0.carry_on_after("making room for a job", error)).unwrap_or(false)
     }
 
     /// Whether copies have been dropped whose room has yet to come back.

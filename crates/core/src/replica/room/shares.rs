@@ -100,7 +100,7 @@ impl Share {
         room.with_count(&self.author, |it| it.arriving = it.arriving.saturating_sub(bytes));
         // This process still has the count.
         if let Err(error) = room.store_count(&self.author) {
-            tracing::debug!(%error, "an author's share of the disk is not stored");
+            self.replica.carry_on_after("storing an author's share of the disk", &error);
         }
     }
 }

@@ -58,7 +58,7 @@ impl Tip {
             commit_if_any(&session, batch)
         };
         if !van.duties().merges {
-            _ = note().inspect_err(|error| tracing::debug!(%error, "cannot note what became of a commit"));
+            _ = note().inspect_err(|error| van.carry_on_after("noting what became of a commit", error));
         }
     }
 }

@@ -157,7 +157,7 @@ pub fn note_crew(replica: &Replica, version: &Snapshot) {
         }
         commit_if_any(&replica.session()?, batch)
     };
-    _ = note().inspect_err(|error| tracing::debug!(%error, "a watch could not resume from this stamp"));
+    _ = note().inspect_err(|error| replica.carry_on_after("noting a version for watches", error));
 }
 
 pub fn cursor_of_crew(session: &Session, stamp: Hash) -> Result<Option<String>> {

@@ -57,7 +57,7 @@ impl Replica {
             Ok(())
         };
         let noted = self.despite_full_disk(note);
-        _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note a scan's provisional keys"));
+        _ = noted.inspect_err(|error| self.carry_on_after("noting a scan's provisional keys", error));
     }
 
     /// Comes before a collection drops any mainline or commit.
@@ -79,7 +79,7 @@ impl Replica {
         commit_if_any(&session, batch)?;
         for item in tables::BRANCHES.all(&session) {
             let kept = self.keep_marked_keys(&Snapshot::new(self.session()?, item?.1));
-            _ = kept.inspect_err(|error| tracing::debug!(%error, "a watch from a scan's stamp may expire"));
+            _ = kept.inspect_err(|error| self.carry_on_after("noting a scan's provisional keys", error));
         }
         Ok(())
     }

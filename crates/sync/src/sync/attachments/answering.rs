@@ -252,7 +252,8 @@ pub(super) fn standings_here(
                 .into_iter()
                 .try_for_each(|&id| register.update(id, |it| it.depots.extend([partner])))
         });
-        _ = noted.inspect_err(|error| tracing::debug!(%error, "another depot's copies are not noted"));
+        _ = noted
+            .inspect_err(|error| attachments.0.carry_on_after("noting another depot's attachments", error));
     }
     Ok(standings)
 }

@@ -18,7 +18,7 @@ impl Node {
         if is_between_depots && !fresh_starts.are_among(&view.fresh_starts) {
             // A full disk must not end the link.
             let stored = self.write(move |node| fresh_starts.store(&node.replica)).await;
-            _ = stored.inspect_err(|error| tracing::debug!(%error, "word of acceptances cannot be stored"));
+            _ = stored.inspect_err(|error| self.replica.carry_on_after("storing word of acceptances", error));
         }
         if let Some(HeardHolds(holds)) = &holds {
             peer.state().says_held = holds.iter().map(|hold| hold.commit).collect();
@@ -36,7 +36,7 @@ impl Node {
             // A full disk must not end the link.
             let stored =
                 self.write(move |node| node.replica.despite_full_disk(|| holds.clone().store(&node.replica)));
-            _ = stored.await.inspect_err(|error| tracing::debug!(%error, "word of holds cannot be stored"));
+            _ = stored.await.inspect_err(|error| self.replica.carry_on_after("storing word of holds", error));
         }
         Ok(())
     }

@@ -85,7 +85,7 @@ impl Depot {
             if let Some(taken) = taken {
                 // A full disk must not end the link.
                 let placed = self.write(move |depot| depot.replica.place_lapse_around(taken, lost_by)).await;
-                _ = placed.inspect_err(|error| tracing::debug!(%error, "a lapse cannot be stored"));
+                _ = placed.inspect_err(|error| self.replica.carry_on_after("storing lost dates", error));
             }
         }
         Ok(())

@@ -99,7 +99,7 @@ impl Depot {
             && let Err(error) =
                 self.work(move |node| Underway::forget_senders(&node.replica.session()?, &lacking)).await
         {
-            tracing::debug!(%error, "cannot note that a commit is no longer on its way");
+            self.replica.carry_on_after("noting what is on its way", &error);
         }
     }
 

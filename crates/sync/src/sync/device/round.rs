@@ -177,7 +177,8 @@ impl Device {
         if hitch.is_none() || !self.linked(Role::Depot).iter().any(serves_it) {
             // A full disk must not stop a sync.
             let noted = self.work(move |device| Hitch::store(&device.replica, hitch)).await;
-            _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note what the device waits for"));
+            _ = noted
+                .inspect_err(|error| self.replica.carry_on_after("noting what the device waits for", error));
         }
     }
 

@@ -118,7 +118,7 @@ impl Node {
     /// A failure here, as on a full disk, must not end the link.
     async fn note_depots(&self, note: impl FnOnce(&Replica) -> Result<()> + Send + 'static) {
         if let Err(error) = self.write(|node| note(&node.replica)).await {
-            tracing::debug!(%error, "cannot note where the depots are");
+            self.replica.carry_on_after("noting where the depots are", &error);
         }
     }
 

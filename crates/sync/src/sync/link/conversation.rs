@@ -241,7 +241,7 @@ impl Node {
             let depot = peer.certificate.key();
             // A full disk must not end the link.
             let kept = self.work(move |node| node.replica.keep_for(depot, keepsake)).await;
-            _ = kept.inspect_err(|error| tracing::debug!(%error, "a depot's keepsake cannot be stored"));
+            _ = kept.inspect_err(|error| self.replica.carry_on_after("storing a depot's keepsake", error));
         }
         self.hear_addresses(peer, addresses).await;
         let (tie, page) = (self.tie_to(peer), offers.len());

@@ -259,7 +259,10 @@ impl Van {
     /// mainline into the store's reserve, and pays the reserve back with their room. Says whether it did.
     async fn free_saves(&self, depot: &Peer) -> bool {
         let freeing = Box::pin(self.try_to_free_saves(depot));
-        freeing.await.inspect_err(|error| tracing::debug!(%error, "delivered saves stay")).unwrap_or(false)
+        freeing
+            .await
+            .inspect_err(|error| self.replica.carry_on_after("freeing delivered saves", error))
+            .unwrap_or(false)
     }
 
     async fn try_to_free_saves(&self, depot: &Peer) -> Result<bool> {

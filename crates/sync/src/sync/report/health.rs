@@ -1,36 +1,18 @@
 //! Whether a serving replica is doing its job.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use tokio::time::Instant;
+use larch_core::replica::failures::Failures;
+pub use larch_core::replica::failures::TaskFailures;
 
 use crate::sync::Node;
 use crate::sync::role::Acting;
 use crate::{Error, ErrorKind, Result};
 
-/// Tasks are retried within 20 seconds, so one that is still broken fails again well within this.
-const FAILING_FOR: Duration = Duration::from_secs(45);
-
 /// What has gone wrong since the node started.
 #[derive(Default)]
 pub struct Troubles {
-    by_task: BTreeMap<&'static str, TaskFailures>,
+    by_task: Failures,
     /// The nodes in use that the last search found damaged.
     pub damaged: Vec<larch_store::Damage>,
-}
-
-/// The failures of one kind of work.
-#[derive(Clone, Debug)]
-pub struct TaskFailures {
-    /// The work.
-    pub task: &'static str,
-    /// How often it has failed since the node started, for any cause.
-    pub count: u64,
-    /// Why it failed last.
-    pub reason: String,
-    /// When it last failed through this replica's own disk or data.
-    own_fault: Option<Instant>,
 }
 
 /// How a node is faring. Peers that are away or misbehave are normal, and do not count against it.
@@ -63,13 +45,6 @@ pub struct Health {
     pub is_stalled: bool,
 }
 
-impl TaskFailures {
-    /// Whether this replica's own disk or data has made it fail in the last 45 seconds.
-    pub fn is_failing(&self) -> bool {
-        self.own_fault.is_some_and(|when| when.elapsed() < FAILING_FOR)
-    }
-}
-
 impl Health {
     /// Those of `failing`, `damaged`, `disk_full`, `waiting`, `shut_out`, `disputed`, `unconfirmed`, `clock`, `blocked`,
     /// `volume_away`, `slow` and `stalled` that apply. None means healthy.
@@ -95,19 +70,13 @@ impl Health {
 
 impl Troubles {
     pub fn is_failing(&self) -> bool {
-        self.by_task.values().any(TaskFailures::is_failing)
+        self.by_task.all().iter().any(TaskFailures::is_failing)
     }
 
     pub fn note(&mut self, task: &'static str, error: &Error) {
-        let first = || TaskFailures { task, count: 0, reason: String::new(), own_fault: None };
-        let failures = self.by_task.entry(task).or_insert_with(first);
-        failures.count += 1;
-        failures.reason = error.to_string();
-        if error.kind() == ErrorKind::Disk
-            || (error.kind() == ErrorKind::Damaged && !PEERS_WORK.contains(&task))
-        {
-            failures.own_fault = Some(Instant::now());
-        }
+        let is_own_fault = error.kind() == ErrorKind::Disk
+            || (error.kind() == ErrorKind::Damaged && !PEERS_WORK.contains(&task));
+        self.by_task.note(task, error.to_string(), is_own_fault);
     }
 }
 
@@ -118,8 +87,8 @@ const PEERS_WORK: [&str; 4] =
 impl Node {
     /// How this node is faring. It is cheap enough to ask often.
     pub fn health(&self) -> Result<Health> {
+        let failures = [self.troubles.lock().by_task.all(), self.replica.failures()].concat();
         if self.vitals.is_disk_down() {
-            let failures = self.troubles.lock().by_task.values().cloned().collect();
             return Ok(Health { failures, is_stalled: true, ..Health::default() });
         }
         // A van tests its disk only if a job is slow, and this may be its only one.
@@ -137,7 +106,7 @@ impl Node {
         let is_volume_away = self.replica.attachments().is_volume_away()?;
         let troubles = self.troubles.lock();
         Ok(Health {
-            failures: troubles.by_task.values().cloned().collect(),
+            failures,
             damaged_nodes: troubles.damaged.len(),
             is_disk_full,
             has_stuck_work,
@@ -150,6 +119,11 @@ impl Node {
             is_slow: self.vitals.checkup.lock().is_unhealthy(),
             is_stalled: false,
         })
+    }
+
+    /// Has any later panic in this process count against its [health](Node::health), in whichever task or thread.
+    pub fn count_panics(&self) {
+        self.replica.count_panics();
     }
 
     #[doc(hidden)]

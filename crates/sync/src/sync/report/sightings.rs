@@ -173,7 +173,7 @@ impl Node {
             drop(sightings);
             self.save_sightings()
         });
-        _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note how the peer stood"));
+        _ = noted.inspect_err(|error| self.replica.carry_on_after("noting how a peer stood", error));
     }
 }
 

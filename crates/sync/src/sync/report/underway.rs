@@ -30,13 +30,13 @@ impl Node {
         };
         for peer in &self.peers() {
             if let Err(error) = self.note_custody(peer).await {
-                tracing::debug!(%error, "cannot note who has which commits");
+                self.replica.carry_on_after("noting who has which commits", &error);
             }
         }
         if heard != Default::default()
             && let Err(error) = self.work(|node| heard.store(&node.replica.session()?)).await
         {
-            tracing::debug!(%error, "cannot note what is on its way");
+            self.replica.carry_on_after("noting what is on its way", &error);
         }
     }
 }

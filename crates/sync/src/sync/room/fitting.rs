@@ -56,7 +56,7 @@ impl Follower {
             Ok(self.replica.session()?.commit(batch)?)
         };
         if let Err(error) = store() {
-            tracing::debug!(%error, "a setback is not stored");
+            self.replica.carry_on_after("storing a setback", &error);
         }
     }
 

@@ -167,7 +167,7 @@ impl Follower {
                 && view.branch.is_some_and(|branch| branch.mainline != view.mainline)
                 && let Err(error) = self.update_branch_unless_held(false).await
             {
-                tracing::debug!(%error, "the branch is not moved to make room");
+                self.replica.carry_on_after("moving the branch to make room", &error);
             }
             // A collection may drop any other mainline, such as the one where another depot's chain starts.
             if reached.into_iter().chain([self.view().mainline]).any(|id| step.claim.starts_at(id))

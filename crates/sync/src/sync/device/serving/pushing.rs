@@ -99,13 +99,13 @@ impl Server {
             let host = self.with(link);
             let push = session.as_ref().ok().zip(small_change).and_then(|(session, (held, changed))| {
                 let making = host.make_push(session, &mut pins, mainline, (held, &changed), effort);
-                making.inspect_err(|error| tracing::debug!(%error, "a slice cannot be pushed")).ok()?
+                making.inspect_err(|error| self.replica.carry_on_after("pushing a slice", error)).ok()?
             });
             made.push((host, push, turn));
         }
         // A delta needs no pin, so a full disk does not stop it.
         if let Err(error) = session.and_then(|session| commit_if_any(&session, pins)) {
-            tracing::debug!(%error, "devices' slices cannot be pinned");
+            self.replica.carry_on_after("pinning slices", &error);
         }
         for (host, push, turn) in made {
             drop(turn);

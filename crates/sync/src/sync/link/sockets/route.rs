@@ -125,6 +125,8 @@ impl Alternatives for Route {
         let dialled = Vec::from_iter(firsts.map(|it| (silent.contains(&it), it.0)));
         // A full disk must not end the link.
         let noted = self.shared.node.work(move |node| SilentAddresses::note(&node.replica, dialled)).await;
-        _ = noted.inspect_err(|error| tracing::debug!(%error, "cannot note which depots answered"));
+        _ = noted.inspect_err(|error| {
+            self.shared.node.replica.carry_on_after("noting which depots answered", error)
+        });
     }
 }
