@@ -21,6 +21,23 @@ After an outage of the radio, dials are repeated out of step, and another depot 
 
 The first version also went back when nothing was owed. Every morning's end is a cut, so a member that had once failed over would never have returned to its preferred depot.
 
+## Paths that crawl
+
+Going back for as long as work moves held a member on a path that moved 1 KB for each link. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Count only stored bytes | They are stored |
+| Leave after a few breaks | If the member's own radio is at fault, an upload begins again at each depot |
+| A least rate | Whatever it is, a path just above it crawls for ever |
+| **Each break counts, by how little its link carried. A few bring a trial of one link, and each trial doubles the count for the next** | |
+
+A cut counts in full up to 16 KB, and a silence, which takes longer to notice, up to 64 KB. So a path that is cut every 200 KB is borne for 38 links, and a day's upload ends before that.
+
+The amount of an upload was first taken from the number of new requests. A depot asks far ahead, so that was too low, and a trial wasted 170 KB of a 1 MB upload. It is now the bytes sent, on a link that has shown some progress.
+
+If each of three paths goes silent after 60 KB, an upload of 600 KB took 1.49 MB, in equal shares. It now takes about 1.2 MB, since the first two links to each depot cannot show that they got anywhere.
+
 ## What counts as an upload's progress
 
 | Option | Why not |

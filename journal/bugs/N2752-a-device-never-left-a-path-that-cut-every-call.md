@@ -6,6 +6,6 @@
 
 **Cause.** A device judges what a depot owes by its oldest open call, and a closed link has none.
 
-**Fix.** A link remembers whether it closed while a call awaited its answer, and that answer then counts as owed. The test also saw a device crawl through cuts at 5 to 12 KB. That was not tried again.
+**Fix.** A link remembers whether it closed while a call awaited its answer, and that answer then counts as owed. The test also saw a device crawl through cuts at 5 to 12 KB. That was [N2751](N2751-a-van-stays-on-a-path-that-stalls-each-link.md).
 
 **Test.** `a_device_leaves_a_path_that_cuts_every_call`.

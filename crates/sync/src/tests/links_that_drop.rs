@@ -244,6 +244,140 @@ fn a_depot_whose_links_get_nowhere_is_left_for_another() {
     }
 }
 
+/// Each of these lets some work through on every link.
+const CRAWLING: [Fate; 5] = [
+    Fate::CutAfter(4000),
+    Fate::CutAfter(6000),
+    Fate::CutAfter(12_000),
+    Fate::SilentAfter(12_000),
+    Fate::SilentAfter(60_000),
+];
+
+/// Three depots and a member, with a day to send one way or the other.
+fn a_day_to_cross(is_device: bool, is_upload: bool) -> (Fleet, Vec<Replica>, Replica) {
+    let fleet = Fleet::with_keys(0).without_review();
+    let (depots, member) =
+        (depots_of(&fleet, 3), if is_device { device_of(&fleet) } else { fleet.van("van-1") });
+    let day = (0..600).map(|n| Edit::put(format!("106-{n:03}"), noise(n, 1000)));
+    let author = if is_upload { &member } else { &fleet.depot };
+    home(author).save(day).unwrap();
+    home(author).commit("").unwrap();
+    depots[1..].iter().for_each(|depot| drop(fleet.sync(depot)));
+    (fleet, depots, member)
+}
+
+fn leaves_paths_that_crawl(is_device: bool, is_upload: bool) {
+    for (number, fate) in CRAWLING.into_iter().enumerate() {
+        let (fleet, depots, member) = a_day_to_cross(is_device, is_upload);
+        drop(fleet.served);
+        simulate(async {
+            let nodes = linked_together(&depots);
+            let paths = nodes
+                .iter()
+                .zip([fate, fate, Fate::Lasts])
+                .map(|(to, fate)| Path::to(to, fate))
+                .collect_vec();
+            link_to_any(&running(&member), &paths);
+            assert!(holds_within(90, || has(&member, "106-599")).await, "{number}");
+            let links = paths.iter().map(|path| path.links.load(Relaxed)).collect_vec();
+            assert!(links[0] + links[1] <= 14 && links[2] > 0, "{number}: {links:?}");
+        });
+    }
+}
+
+#[test]
+fn a_vans_download_leaves_paths_that_crawl() {
+    leaves_paths_that_crawl(false, false);
+}
+
+#[test]
+fn a_vans_upload_leaves_paths_that_crawl() {
+    leaves_paths_that_crawl(false, true);
+}
+
+#[test]
+fn a_devices_download_leaves_paths_that_crawl() {
+    leaves_paths_that_crawl(true, false);
+}
+
+#[test]
+fn a_devices_upload_leaves_paths_that_crawl() {
+    leaves_paths_that_crawl(true, true);
+}
+
+#[test]
+fn an_upload_settles_at_one_depot_if_every_path_crawls() {
+    for fate in [Fate::CutAfter(12_000), Fate::SilentAfter(60_000)] {
+        let (fleet, depots, van) = a_day_to_cross(false, true);
+        drop(fleet.served);
+        simulate(async {
+            let paths = paths_to(&linked_together(&depots), fate);
+            link_to_any(&running(&van), &paths);
+            assert!(holds_within(300, || has(&depots[0], "106-599")).await);
+            let sent = bytes_on(&paths, 0);
+            assert!(2 * sent.iter().max().unwrap() > sent.iter().sum(), "{sent:?}");
+        });
+    }
+}
+
+fn attach_a_photo(replica: &Replica) -> crate::Reference {
+    let photo = home(replica).attach("photo", &noise(1, 600_000)[..]).unwrap().0;
+    home(replica).commit("").unwrap();
+    photo
+}
+
+#[test]
+fn a_photo_leaves_a_path_that_breaks_before_a_piece_has_crossed() {
+    for (fate, is_upload) in
+        [Fate::CutAfter(20_000), Fate::SilentAfter(20_000)].into_iter().cartesian_product([true, false])
+    {
+        let fleet = Fleet::with_keys(0);
+        let (depots, van) = (depots_of(&fleet, 2), fleet.van("van-1"));
+        let photo = attach_a_photo(if is_upload { &van } else { &fleet.depot });
+        fleet.sync(&depots[1]);
+        drop(fleet.served);
+        if !is_upload {
+            // With no server yet, this leaves the request and returns.
+            van.attachments().fetch_by_server(&[photo], &|_| ()).unwrap();
+        }
+        simulate(async {
+            let nodes = linked_together(&depots);
+            link_to_any(&running(&van), &[Path::to(&nodes[0], fate), Path::to(&nodes[1], Fate::Lasts)]);
+            let end = if is_upload { &depots[1] } else { &van };
+            assert!(holds_within(45, || photos::has(end, &photo)).await, "{is_upload}");
+        });
+    }
+}
+
+#[test]
+fn a_photo_goes_on_at_the_depot_that_has_its_pieces() {
+    let fleet = Fleet::with_keys(0);
+    let (depots, van) = (depots_of(&fleet, 3), fleet.van("van-1"));
+    let photo = attach_a_photo(&van);
+    drop(fleet.served);
+    simulate(async {
+        let paths = paths_to(&linked_together(&depots), Fate::CutAfter(200_000));
+        link_to_any(&running(&van), &paths);
+        assert!(holds_within(45, || photos::has(&depots[0], &photo)).await);
+        assert_eq!(bytes_on(&paths, 0)[1..], [0, 0]);
+    });
+}
+
+#[test]
+fn links_that_carry_next_to_nothing_are_not_redialled_without_a_pause() {
+    for bytes in [3000, 4000, 5000] {
+        let (fleet, depots, van) = a_day_to_cross(false, false);
+        drop(fleet.served);
+        simulate(async {
+            let paths = [Path::to(&running(&depots[0]), Fate::CutAfter(bytes))];
+            link_to_any(&running(&van), &paths);
+            sleep(Duration::from_secs(20)).await;
+            let links = paths[0].links.load(Relaxed);
+            assert!(links < 90, "{bytes}: {links}");
+        });
+    }
+}
+
 #[test]
 fn a_van_whose_links_to_depots_get_nowhere_turns_to_its_neighbour() {
     for (fate, count) in [Fate::CutAfter(3000), Fate::SilentAfter(3000)].into_iter().cartesian_product([1, 3])

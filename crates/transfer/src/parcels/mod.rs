@@ -20,6 +20,7 @@ pub use file::Writer;
 use larch_tree::Hash;
 pub use layout::{Layout, parcel_id};
 pub use parts::{PART, PartCutter};
+pub use push::is_past_the_start;
 use serde::{Deserialize, Serialize};
 pub use shelf::{Flaw, Shelf};
 pub use swarm::{Fetch, Swarm};

@@ -6,9 +6,15 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 
 use super::Parcel;
+use super::message::Request;
 
 /// The root of the manifest and the piece after it. TCP sends no more in the first round trip of an idle link.
 pub const PUSHED: [u32; 2] = [0, 1];
+
+/// Whether a request is for a later piece than those.
+pub fn is_past_the_start(request: &[u8]) -> bool {
+    Request::with_skip(request).is_some_and(|(it, _)| !PUSHED.contains(&it.piece))
+}
 
 /// What one peer has last pushed, or is about to. Each piece stands in for the answer to one request.
 #[derive(Default)]

@@ -97,12 +97,22 @@ impl Porter<'_> {
     /// From any peer. It turns to another for as long as there is one, or the last brought some of it.
     async fn fetch(self, sought: Sought, on_bytes: OnBytes<'_>) -> Result<()> {
         let (id, mut failed, mut reason) = (sought.id, Vec::<Arc<Peer>>::new(), None);
+        let mut progressed_at = Instant::now();
         let has_progressed = std::sync::atomic::AtomicBool::new(false);
         let on_bytes = |id, bytes| {
             has_progressed.store(true, std::sync::atomic::Ordering::Relaxed);
             on_bytes(id, bytes);
         };
         while !self.read(move |it| Ok(it.folder().has(id)?)).await? {
+            // A van whose links break goes round its depots, which takes a while.
+            let has_lost_a_link = failed.iter().any(|it| it.caller.is_closed());
+            if has_lost_a_link && progressed_at.elapsed() >= Awaited::Answer.limit() {
+                return Err(Error::Unavailable {
+                    id,
+                    reason: "each link broke before a piece of it came".into(),
+                });
+            }
+            let link_within = if has_lost_a_link { Awaited::Service.limit() } else { LINK_WITHIN };
             let is_linked = |_: &_| {
                 self.0
                     .peers()
@@ -110,7 +120,7 @@ impl Porter<'_> {
                     .any(|it| !it.caller.is_closed() && it.state().news_heard > 0)
                     .then_some(())
             };
-            _ = timeout(LINK_WITHIN, self.0.until(None, is_linked)).await;
+            _ = timeout(link_within, self.0.until(None, is_linked)).await;
             let usable = |mut peers: Vec<Arc<Peer>>| {
                 let failures = |peer: &Arc<Peer>| failed.iter().filter(|it| Arc::ptr_eq(it, peer)).count();
                 peers.retain(|peer| !peer.is_brief && failures(peer) < TRIES_OF_A_PEER);
@@ -134,6 +144,11 @@ impl Porter<'_> {
                 }
             }
             let Some((peer, found)) = source else {
+                if let Some(broken) = rings.iter().flat_map(|(peers, _)| peers).find(|it| it.caller.was_cut())
+                {
+                    failed.push(broken.clone());
+                    continue;
+                }
                 let is_alone = rings.iter().all(|(peers, _)| peers.is_empty());
                 let usual =
                     if is_alone { "this replica has no link" } else { "it may not have reached a depot yet" };
@@ -142,7 +157,9 @@ impl Porter<'_> {
             match self.take(&peer, sought, found, &on_bytes).await {
                 Err(error) if matches!(error.kind(), ErrorKind::Peer | ErrorKind::Refused) => {
                     reason = Some(error.to_string());
-                    if !has_progressed.swap(false, std::sync::atomic::Ordering::Relaxed) {
+                    if has_progressed.swap(false, std::sync::atomic::Ordering::Relaxed) {
+                        progressed_at = Instant::now();
+                    } else {
                         failed.push(peer);
                     }
                 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use larch_attachments::{Id, Label, Purge};
@@ -55,7 +56,20 @@ tagged! {
 
 impl Call {
     pub async fn to<T: DeserializeOwned>(&self, peer: &Peer) -> Result<T> {
+        peer.attachments.unanswered.fetch_add(1, Relaxed);
+        let _open = Open(peer);
         decode(&peer.caller.call(BACKGROUND, encode(self)).await?)
+    }
+}
+
+/// Counts a call as unanswered until it ends, and for good if its link has ended first.
+struct Open<'a>(&'a Peer);
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        if !self.0.caller.is_closed() {
+            self.0.attachments.unanswered.fetch_sub(1, Relaxed);
+        }
     }
 }
 

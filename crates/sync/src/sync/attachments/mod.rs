@@ -17,6 +17,8 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larch_attachments::Id;
@@ -49,6 +51,19 @@ pub struct AttachmentLink {
     checked_after_waits: Mutex<Option<u64>>,
     /// When the peer last refused one.
     refused: Mutex<Option<Instant>>,
+    /// The calls that are open, or that were when the link ended.
+    unanswered: AtomicUsize,
+}
+
+impl AttachmentLink {
+    pub fn awaits_an_answer(&self) -> bool {
+        self.unanswered.load(Relaxed) > 0
+    }
+
+    /// How many the far end has stored, or this end has.
+    pub fn pieces_carried(&self) -> u64 {
+        self.up.arrived() + self.down.arrived()
+    }
 }
 
 /// A node, at its work on attachments.

@@ -99,6 +99,10 @@ impl State {
 }
 
 impl Window {
+    pub fn arrived(&self) -> u64 {
+        self.state.lock().arrived
+    }
+
     fn enqueue(&self, bytes: u64) -> Place<'_> {
         let mut state = self.state.lock();
         state.queued += 1;

@@ -5,7 +5,7 @@
 //! wait for the next, whichever depot wins, so a member neither flaps nor adds much to a fleet that is busy everywhere.
 //!
 //! A link that is cut says nothing of its depot, which has the pieces of the member's upload and may have made a step for
-//! it alone. So the member goes back there, for as long as its work moves.
+//! it alone. So the member goes back there, for as long as its work moves and the [breaks](super::breaks) are bearable.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::sync::Node;
+use crate::sync::link::breaks::{Break, Breaks};
 use crate::sync::link::dialling::{Alternatives, Dialling, Opened};
 use crate::sync::link::peer::{Peer, UNREACHED};
 use crate::sync::link::pulse::{BEAT, Pulse, WATCH_CLOSELY_FOR, total};
@@ -55,15 +56,15 @@ pub(super) struct Ended<Address> {
     pub address: Address,
     pub peer: Arc<Peer>,
     pub error: Error,
-    pub next: Next,
+    pub next: Next<Address>,
+    /// Bytes of work.
+    pub carried: u64,
 }
 
 /// Which alternative to dial first when a link has ended.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Next {
-    /// The link was taking work further.
-    SameAtOnce,
-    Same,
+pub(super) enum Next<Address> {
+    /// The work goes on there.
+    At(Address),
     /// No work is unfinished, so a member that had failed over goes back to its own depot.
     Preferred,
     Onward,
@@ -79,7 +80,13 @@ impl Node {
     ) -> Ended<A::Address> {
         let Acting::Van(member) = self.acting() else {
             let Opened { address, peer, link } = opened;
-            return Ended { address, error: self.talk(&peer, link).await, peer, next: Next::Onward };
+            return Ended {
+                address,
+                error: self.talk(&peer, link).await,
+                peer,
+                next: Next::Onward,
+                carried: 0,
+            };
         };
         let (member, alternatives) = (&member, dialling.alternatives);
         let until_there_is_a_choice = || self.until(None, |_| (alternatives.list().len() > 1).then_some(()));
@@ -97,6 +104,8 @@ impl Node {
         };
         let (mut address, mut peer, mut begun, mut talk): (A::Address, _, _, _) = start(opened);
         let (mut tried, mut has_tried_in_silence) = (address.clone(), false);
+        // Set once this link's break has been counted.
+        let mut elsewhere = None;
         loop {
             dialling.home.take_if(|home| *home != address);
             dialling.lost_round_trip = None;
@@ -116,7 +125,11 @@ impl Node {
                 dialling.note_silence(&address, was_silent);
                 // The silence may be that of the member's own radio, and then a new link to the same depot is best.
                 let is_worth_it = was_silent && member.has_served(&peer, begun);
-                dialling.home = is_worth_it.then(|| address.clone());
+                if was_silent && elsewhere.is_none() {
+                    elsewhere = Some(member.note_break((&address, &peer), begun, dialling));
+                }
+                let elsewhere = elsewhere.clone().flatten().filter(|_| was_silent);
+                dialling.home = elsewhere.or(is_worth_it.then(|| address.clone()));
                 let order = dialling.home.clone().into_iter().chain(order).unique().collect();
                 let opening = dialling.open_any(order, Some(&address).filter(|_| !is_worth_it));
                 let opened = tokio::select! { biased;
@@ -134,8 +147,13 @@ impl Node {
                 Ok(opened) => opened,
                 Err(error) => {
                     dialling.note_silence(&address, peer.state().conduct.is_silent);
-                    let next = member.next_after(&peer, begun, stay, dialling.home.is_some());
-                    return Ended { address, peer, error, next };
+                    let has_work_there = dialling.home.as_ref() == Some(&address);
+                    let next = member.next_after((&address, &peer), begun, stay, has_work_there);
+                    let elsewhere =
+                        elsewhere.unwrap_or_else(|| member.note_break((&address, &peer), begun, dialling));
+                    let (next, carried) =
+                        (elsewhere.map_or(next, Next::At), member.milestones(&peer).carried_since(begun));
+                    return Ended { address, peer, error, next, carried };
                 }
             };
             let Some((rival_address, rival, rival_begun, mut rival_talk)) = opened.map(start) else {
@@ -162,7 +180,7 @@ impl Node {
                 never = trial => match never {},
             }
             (address, peer, begun, talk) = (rival_address, rival, rival_begun, rival_talk);
-            has_tried_in_silence = false;
+            (has_tried_in_silence, elsewhere) = (false, None);
             stay.patience.note(Instant::now(), Sign::Progress);
         }
     }
@@ -204,7 +222,13 @@ impl Van {
     }
 
     /// `has_work_there` if an earlier link to `depot` had served.
-    fn next_after(&self, depot: &Peer, begun: Milestones, stay: &mut Stay, has_work_there: bool) -> Next {
+    fn next_after<Address: Clone>(
+        &self,
+        (address, depot): (&Address, &Peer),
+        begun: Milestones,
+        stay: &mut Stay,
+        has_work_there: bool,
+    ) -> Next<Address> {
         let sign = match self.complaint(depot).filter(|_| !self.has_served(depot, begun)) {
             Some(owed) => self.weigh(depot, owed, false, false, &stay.patience),
             None => Sign::Progress,
@@ -214,13 +238,34 @@ impl Van {
         if !(depot.is_depot() && depot.caller.was_cut() && is_worth_it) || stay.patience.has_run_out() {
             stay.patience.note(Instant::now(), Sign::Progress);
             Next::Onward
-        } else if self.owed_by(depot, &self.view()).is_none() && !self.follower().has_steps() {
-            Next::Preferred
-        } else if self.milestones(depot).has_carried(begun) {
-            Next::SameAtOnce
+        } else if self.has_work_with(depot) {
+            Next::At(address.clone())
         } else {
-            Next::Same
+            Next::Preferred
         }
+    }
+
+    fn has_work_with(&self, depot: &Peer) -> bool {
+        self.owed_by(depot, &self.view()).is_some() || self.follower().has_steps()
+    }
+
+    /// For a link that has ended or gone silent. Gives the other alternative that the work should move to, if any.
+    fn note_break<A: Alternatives>(
+        &self,
+        (address, depot): (&A::Address, &Peer),
+        begun: Milestones,
+        Dialling { breaks, alternatives, .. }: &mut Dialling<'_, A>,
+    ) -> Option<A::Address> {
+        if depot.since.elapsed() >= CONTENT_AFTER {
+            *breaks = Breaks::default();
+        }
+        let was_silent = depot.state().conduct.is_silent;
+        if !(depot.is_depot() && (was_silent || depot.caller.was_cut()) && self.has_work_with(depot)) {
+            breaks.end_trial();
+            return None;
+        }
+        let carried = self.milestones(depot).carried_since(begun);
+        breaks.note(address, &alternatives.list(), Break { carried, was_silent })
     }
 
     fn complaint(&self, depot: &Peer) -> Option<Owed> {

@@ -11,9 +11,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use larch_net::Link;
+use larch_transfer::parcels::PIECE;
 use tokio::time::{Instant, sleep_until};
 
 use crate::sync::Node;
+use crate::sync::link::breaks::Breaks;
 use crate::sync::link::choosing::{Ended, Next, Stay};
 use crate::sync::link::peer::Peer;
 use crate::sync::link::rests::Rests;
@@ -93,6 +95,7 @@ pub(super) struct Dialling<'a, A: Alternatives> {
     silent: BTreeSet<A::Address>,
     /// Where work last moved, for as long as that peer is worth going back to. It comes first in every sweep.
     pub home: Option<A::Address>,
+    pub breaks: Breaks<A::Address>,
     /// While it replaces a link that has gone silent: that link's round trip. Others nearby may be lost too.
     pub lost_round_trip: Option<Duration>,
     /// The wait between two sweeps over all the alternatives.
@@ -118,26 +121,28 @@ impl Node {
 
     pub(in crate::sync) async fn keep_linked_among(&self, alternatives: &impl Alternatives) -> Infallible {
         let (rests, silent) = (Rests::default(), alternatives.silent());
-        let (home, lost_round_trip, pause) = (None, None, FIRST_REDIAL);
-        let mut dialling = Dialling { node: self, alternatives, rests, silent, home, lost_round_trip, pause };
+        let (home, breaks, lost_round_trip, pause) = (None, Breaks::default(), None, FIRST_REDIAL);
+        let mut dialling =
+            Dialling { node: self, alternatives, rests, silent, home, breaks, lost_round_trip, pause };
         let (mut first_sweep, mut stalls, mut stay) = (alternatives.list(), 0, Stay::new());
         loop {
             let opened = dialling.open_any(first_sweep, None).await;
-            let Ended { address: last, peer, error, next } =
+            let Ended { address: last, peer, error, next, carried } =
                 self.talk_with_best(opened, &mut dialling, &mut stay).await;
             tracing::debug!(%error, "link ended");
             dialling.rests.note(last.clone(), Instant::now(), self.jitter(), &error, None);
             stalls = if peer.caller.has_stalled() && stalls < SMALLER_SIZES { stalls + 1 } else { 0 };
-            if next == Next::SameAtOnce || peer.since.elapsed() > FIRST_REDIAL {
+            if carried > 0 || peer.since.elapsed() > FIRST_REDIAL {
                 dialling.pause = FIRST_REDIAL;
             }
-            dialling.home = matches!(next, Next::SameAtOnce | Next::Same).then(|| last.clone());
-            let onward = alternatives.list().into_iter().skip_while(|address| *address != last);
+            dialling.home = if let Next::At(home) = &next { Some(home.clone()) } else { None };
+            let first = dialling.home.as_ref().unwrap_or(&last);
+            let onward = alternatives.list().into_iter().skip_while(|address| address != first);
             first_sweep = match next {
-                Next::SameAtOnce => onward.collect(),
+                Next::At(_) if carried >= PIECE as u64 => onward.collect(),
                 _ if stalls > 0 => onward.collect(),
                 // The pause before a whole sweep keeps links that fail at once from making a busy loop.
-                Next::Same | Next::Preferred => Vec::new(),
+                Next::At(_) | Next::Preferred => Vec::new(),
                 Next::Onward => onward.skip(1).collect(),
             };
         }

@@ -3,6 +3,7 @@
 pub(super) mod addresses;
 pub(super) mod announce;
 pub(super) mod answer;
+mod breaks;
 mod choosing;
 pub(super) mod conversation;
 pub(super) mod dialling;

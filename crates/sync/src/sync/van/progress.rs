@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use larch_history::{CommitId, MainlineId};
 use larch_net::Incoming;
 use larch_records::encoding::digest;
-use larch_transfer::parcels::PIECE;
+use larch_transfer::parcels::{PIECE, is_past_the_start};
 use larch_transfer::{PIECES, TREES};
 use larch_tree::Hash;
 
@@ -26,6 +26,9 @@ pub struct Milestones {
     /// On this link.
     fetched: u64,
     uploaded: u64,
+    sent: u64,
+    /// Pieces of attachments, either way.
+    attached: u64,
 }
 
 impl Milestones {
@@ -37,16 +40,25 @@ impl Milestones {
                 has_moved || self.downloaded > before.downloaded || self.fetched > before.fetched
             }
             Owed::Taking => false,
-            Owed::Answer | Owed::Slice => has_moved || self.fetched > before.fetched,
+            Owed::Answer | Owed::Slice => {
+                has_moved || self.fetched > before.fetched || self.attached > before.attached
+            }
+            Owed::Attachment => self.attached > before.attached,
             Owed::CatchingUp => has_moved,
             Owed::Merge => self.oldest_unmerged != before.oldest_unmerged,
         };
         has_advanced || self.uploaded > before.uploaded
     }
 
-    /// Whether the link itself has carried new work, either way.
+    /// Whether the link itself has carried new edits, either way.
     pub fn has_carried(self, before: Milestones) -> bool {
         self.fetched > before.fetched || self.uploaded > before.uploaded
+    }
+
+    /// About how many bytes of any work it has carried.
+    pub fn carried_since(self, before: Milestones) -> u64 {
+        let sent = if self.uploaded > before.uploaded { self.sent - before.sent } else { 0 };
+        (self.fetched - before.fetched + sent).max((self.attached - before.attached) * PIECE as u64)
     }
 }
 
@@ -77,6 +89,8 @@ impl Van {
             downloaded,
             fetched: [PIECES, TREES].map(|channel| peer.caller.answered_bytes(channel)).iter().sum(),
             uploaded: peer.state().taker.advances,
+            sent: peer.caller.traffic().sent,
+            attached: peer.attachments.pieces_carried(),
         }
     }
 
@@ -92,7 +106,14 @@ impl Van {
         let is_further = match taker.sent_at_first_call {
             Some(before) => is_new && sent >= before + PIECE as u64,
             // An upload's first link skips the pieces that were pushed, so its second begins differently in any case.
-            None => is_new && !(0..2).any(|link| uploaded.note(digest("larch link", &(depot.name(), link)))),
+            None => {
+                let begins_anew = uploaded.note(digest("larch began", &(depot.name(), &call.body)));
+                // An earlier link may have asked ahead for this piece.
+                let has_whole_pieces = call.channel == PIECES && is_past_the_start(&call.body);
+                begins_anew
+                    && (is_new || has_whole_pieces)
+                    && !(0..2).any(|link| uploaded.note(digest("larch link", &(depot.name(), link))))
+            }
         };
         taker.sent_at_first_call.get_or_insert(sent);
         taker.advances += u64::from(is_further);

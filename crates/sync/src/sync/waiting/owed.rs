@@ -31,6 +31,8 @@ pub enum Owed {
     Answer,
     /// A device's ranges, with its crew's work in them.
     Slice,
+    /// An answer about an attachment, on a link that has broken since it was asked.
+    Attachment,
 }
 
 impl Owed {
@@ -45,6 +47,7 @@ impl Owed {
             Owed::Taking => "has not taken the work that it was offered",
             Owed::CatchingUp => "lacks commits that another depot has merged",
             Owed::Merge | Owed::Slice => "has the crew's work, but has not merged it",
+            Owed::Attachment => "did not answer about an attachment",
             Owed::Answer => "is slow to answer",
         };
         format!("{} {trouble}", depot.name())
@@ -54,6 +57,12 @@ impl Owed {
 impl Van {
     /// `None` only if the two have the same mainline and nothing to merge, or if this replica waits for itself.
     pub(in crate::sync) fn owed_by(&self, depot: &Peer, view: &View) -> Option<Owed> {
+        let has_broken = depot.caller.is_closed() || depot.state().conduct.is_silent;
+        let attachment = (has_broken && depot.attachments.awaits_an_answer()).then_some(Owed::Attachment);
+        self.owed_in_edits(depot, view).or(attachment)
+    }
+
+    fn owed_in_edits(&self, depot: &Peer, view: &View) -> Option<Owed> {
         let (done, wanted) = self.swarm.progress();
         let is_unmerged = view.due_to_merge(self.replica.name()).is_some();
         let (fitness, news_heard) = {
