@@ -1,6 +1,6 @@
 # T37: an older depot's `revoke` shuts out the replacement
 
-Found by an audit of the operator's tools. **The behaviour stays, and the upgrade guide was wrong.**
+Found by an audit of the operator's tools. **The behaviour stayed, and the upgrade guide was wrong.** [U2942](U2942-the-old-sides-revocation-shut-out-a-replacement.md) has since changed it for a replacement that this release admits.
 
 **How it showed.** In a fleet that was half on 0.1, a van was revoked in both halves, as the guide says, and replaced at the upgraded depot. When the halves met,
 the replacement was revoked. The same happens if an older depot revokes, by key, a van that `--keep-old-key` has replaced.

@@ -6,6 +6,9 @@
 
 **Cause.** A depot passed other depots' admissions on only after two quiet seconds.
 
-**Fix, in part.** It now does so after 15 to 17 s, quiet or not. A revocation inside that time still shuts the van out until it is given a new key. Passing each on at once would bring back a cost that grows with the square of the depots.
+**Fix.** A depot asks each other which depots that one has no link to, and passes on their admissions within 2 s. The first fix only capped the wait at 17 s, and a revocation inside that time still shut the van out.
+Passing each on at once would bring back a cost that grows with the square of the depots.
 
-**Test.** `joins_that_never_pause_are_passed_on_too`. [The script that found it](../../checks/open_bugs/a-wave-of-joins-hides-a-member-from-a-far-depot.py) still fails.
+**Cost.** While members join, one small request every 2 s on each link between depots.
+
+**Test.** `joins_that_never_pause_are_passed_on_too`.

@@ -6,7 +6,7 @@ use crate::adoption::COMMITS_PER_ADOPTION;
 use crate::certificate::Mark;
 use crate::keys::{digest, shorten};
 use crate::restriction::Terms;
-use crate::revocation::{ASKS_FOR_VOUCHERS, SPARES_NAMESAKES, following};
+use crate::revocation::{ASKS_FOR_VOUCHERS, IS_UPGRADED, SPARES_NAMESAKES, following};
 use crate::{
     Act, Adoption, Audience, Certificate, Decision, Endorsement, Fact, Invitation, PublicKey, Refusal,
     Restriction, Revocation, Role, Roster, Ruling, SecretKey, Signature, Topic, check_name,
@@ -69,7 +69,7 @@ impl Identity {
         self.revoke_keeping(
             who,
             roster,
-            namesakes.map(|it| it.certificate.mark()).chain([ASKS_FOR_VOUCHERS, shorten(nonce)]),
+            namesakes.map(|it| it.certificate.mark()).chain([ASKS_FOR_VOUCHERS, IS_UPGRADED, shorten(nonce)]),
         )
     }
 

@@ -14,6 +14,9 @@ pub(crate) const SPARES_NAMESAKES: Mark = *b"spares namesakes";
 /// Among the kept, this says that a later key with the member's name needs a voucher. Earlier builds do not ask.
 pub(crate) const ASKS_FOR_VOUCHERS: Mark = *b"asks for voucher";
 
+/// Among the kept, this says that its depot was no earlier release's, which can hear nothing from an upgraded one.
+pub(crate) const IS_UPGRADED: Mark = *b"protocol 4 depot";
+
 /// Among the kept, this says which revocation an heir's follows from.
 pub(crate) fn following(cause: &Mark) -> Mark {
     shorten(digest("larch 2 cause", &[cause]))
@@ -84,6 +87,11 @@ impl Revocation {
     /// Whether a later key with that name needs a voucher. No revocation by Larch 0.1 does.
     pub fn asks_for_vouchers(&self) -> bool {
         self.keeps(&ASKS_FOR_VOUCHERS)
+    }
+
+    /// Whether this is the old side's half of a revocation that was made on both sides of an upgrade.
+    pub(crate) fn echoes(&self, other: &Revocation) -> bool {
+        self.who.key() == other.who.key() && !self.keeps(&IS_UPGRADED) && other.keeps(&IS_UPGRADED)
     }
 
     /// Whether `member` is another key with the revoked name, which the revoker had not heard of.

@@ -228,3 +228,21 @@ fn a_depot_that_retires_hands_over_the_ledger_under_a_devices_local_branch() {
     home(&tablet).merge("draft").unwrap();
     deliver_with_only(&second, &tablet);
 }
+
+#[test]
+fn a_passing_copy_cannot_say_that_its_original_lacks_a_ledger() {
+    let Split { fleet, second, tablet } = split();
+    let copy = fleet.depot.back_up(fleet.dir.path().join("copy")).unwrap();
+    home(&fleet.depot).put(key(1), "typo").unwrap();
+    fleet.sync(&tablet);
+    commit_edit(&home(&tablet), Edit::put(key(1), "crew again"));
+    let (ledger, served) =
+        (current(&fleet.depot.session().unwrap()).unwrap().mainline.ledger, serve(&second, &[]));
+    assert!(tablet.sync(&served.address).unwrap().commits_stuck > 0);
+    copy.sync_from_copy(&served.address, std::sync::Arc::new(drop)).unwrap();
+    let search =
+        larch_core::replica::coverage::LedgerSearch { depot: &second, session: &second.session().unwrap() };
+    assert!(!search.is_lost(ledger.hash()).unwrap());
+    fleet.depot.sync(&served.address).unwrap();
+    eventually("it has merged", || has_merged_it(&second));
+}

@@ -97,6 +97,8 @@ fn joins_that_never_pause_are_passed_on_too() {
         for number in 0..20 {
             admit(&depots[0], number);
             sleep(Duration::from_secs(1)).await;
+            let known = depots[2].members().unwrap().len() - 3;
+            assert!(known + 1 >= usize::from(number), "{known} of {number}");
         }
         assert!(depots[2].members().unwrap().iter().any(|member| member.name == "tablet-0"));
     });

@@ -73,6 +73,7 @@ fn requests() -> Vec<Request> {
         filled!(Run { order }),
         Delays,
         Outline,
+        FarDepots,
         Offers,
     ]
 }

@@ -111,7 +111,7 @@ impl Roster {
             || self
                 .issuing_namesake(member)
                 .is_some_and(|it| cause.1.misses(&it) && self.spares(cause, &it, spared))
-            || self.vouching(cause.0, mark).any(|by| {
+            || self.vouching(cause, member).any(|by| {
                 (self.may_vouch(by, member) || self.hands_over(cause, by))
                     && by.lineage(|name| name == member.name()).all(|it| self.spares(cause, &it, spared))
             });
@@ -140,10 +140,49 @@ impl Roster {
             && self.verdicts.of(old.key()).all(|it| it.1.is_retirement())
     }
 
-    fn vouching(&self, cause: Mark, member: Mark) -> impl Iterator<Item = &Certificate> {
+    /// The old side of an upgrade can never hear of a replacement, so a voucher also answers its revocation of the same key.
+    fn vouching(&self, cause: &Marked, member: &Certificate) -> impl Iterator<Item = &Certificate> {
+        let echoed = self.verdicts.of_name(member.name()).iter().filter(|it| cause.1.echoes(&it.1));
+        let (causes, member) = (Vec::from_iter(echoed.chain([cause]).map(|it| it.0)), member.mark());
         self.vouchers.iter().filter_map(move |place| match &*self.log[*place] {
-            Fact::Adopted(it) if it.vouches(cause, member) => Some(&*it.by),
+            Fact::Adopted(it) if causes.iter().any(|cause| it.vouches(*cause, member)) => Some(&*it.by),
             _ => None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::revocation::ASKS_FOR_VOUCHERS;
+    use crate::{Identity, SecretKey};
+
+    #[test]
+    fn the_old_side_of_an_upgrade_does_not_shut_out_the_new_sides_replacement() {
+        let key = |seed| SecretKey::from_seed([seed; 32]);
+        let new = Identity::found("new", key(1), 0).unwrap();
+        let old =
+            Identity { certificate: new.issue("old", Role::Depot, key(2).public(), 0).unwrap(), key: key(2) };
+        let [lost, replacement, heir] =
+            [3, 4, 5].map(|seed| new.issue("van", Role::Van, key(seed).public(), 0).unwrap());
+        let mut unaware = Roster::new(new.certificate.fleet());
+        for member in [&new.certificate, &old.certificate, &lost] {
+            unaware.learn(Fact::Admitted(member.clone())).unwrap();
+        }
+        let mut roster = unaware.clone();
+        roster.learn(new.revoke(&lost, &roster, [0; 32]).unwrap()).unwrap();
+        roster.learn(new.vouch(&replacement, &roster).unwrap()).unwrap();
+        roster.learn(Fact::Admitted(replacement.clone())).unwrap();
+
+        let before = roster.clone();
+        roster
+            .learn(Fact::Revoked(Revocation::sign(&old, &lost, [lost.mark(), ASKS_FOR_VOUCHERS].into())))
+            .unwrap();
+        assert!(roster.vet(&replacement).is_ok() && roster.heirs(&before).is_empty());
+        assert!(roster.vet(&lost).is_err() && roster.vet(&heir).is_err());
+
+        // An upgraded depot may mean the replacement.
+        roster.learn(old.revoke(&lost, &unaware, [1; 32]).unwrap()).unwrap();
+        assert!(roster.vet(&replacement).is_err());
     }
 }

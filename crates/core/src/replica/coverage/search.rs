@@ -46,6 +46,7 @@ pub enum Fate {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Finding {
     pub is_here: bool,
+    /// False only if the depot surely lacks some of it.
     pub is_covered: bool,
 }
 

@@ -88,7 +88,10 @@ impl Node {
             }
             Request::Ledger { root } => {
                 peer.certificate.require_depot()?;
-                encode(&self.searching(move |search| search.finding(root)).await?)
+                let mut finding = self.searching(move |search| search.finding(root)).await?;
+                // Its original has gone on since the copy was made, and may have the ledger by now.
+                finding.is_covered |= self.is_passing_copy.load(std::sync::atomic::Ordering::Relaxed);
+                encode(&finding)
             }
             Request::KeepLedgers { roots } => {
                 peer.certificate.require_depot()?;
@@ -132,6 +135,10 @@ impl Node {
                 peer.certificate.require_depot()?;
                 peer.state().calls.by_peer = Some(known.clone());
                 encode(&self.work(move |node| CallBatch::after(&node.replica, &known)).await?)
+            }
+            Request::FarDepots => {
+                peer.certificate.require_depot()?;
+                encode(&self.far_depots())
             }
             Request::Outline => {
                 peer.certificate.require_depot()?;

@@ -286,6 +286,8 @@ tagged! {
         380 => Delays,
         /// Answer: [`Outline`], of all the answerer's facts. Only a depot may ask.
         150 => Outline,
+        /// Answer: `BTreeSet<PublicKey>`, the depots that have no link to tell the answerer of newcomers. Only a depot may ask.
+        151 => FarDepots,
     }
 }
 

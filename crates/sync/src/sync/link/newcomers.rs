@@ -1,13 +1,16 @@
 //! Telling the other depots of [newcomers](Roster::is_newcomer), of whom thousands may join in a minute.
 //!
 //! No work depends on such an admission, so it is stored beside the link and holds up nothing that follows it. Only
-//! the depot that signed it sends it at once. The others pass it on if two rosters still differ a little later.
+//! the depot that signed it sends it at once, and any whose peer has no link to that one. The others pass it on if two
+//! rosters still differ a little later.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use itertools::Itertools;
-use larch_trust::{Comparison, Fact, Outline, Roster};
+use larch_trust::{Comparison, Fact, Outline, PublicKey, Roster};
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
@@ -19,12 +22,17 @@ use crate::sync::link::peer::Peer;
 const STORED_EVERY: Duration = Duration::from_millis(250);
 /// By then every depot that is linked to a newcomer's own has stored it.
 const QUIET_FOR: Duration = Duration::from_secs(2);
-/// Joins may never pause, and an operator who revokes a depot must be shown whom it has admitted.
+/// Joins may never pause, and a link to a newcomer's own depot may fail before it has told of that.
 const HELD_BACK_FOR: Duration = Duration::from_secs(15);
 const MOST_IN_A_NOTICE: usize = 512;
 
 pub fn outline_of(roster: &Roster) -> Outline {
     Comparison::new(roster, true).outline()
+}
+
+pub fn admissions_in(roster: &Roster, places: Range<u64>) -> impl Iterator<Item = &Fact> {
+    let facts = roster.facts_after(places.start).dropping_back(roster.facts_after(places.end).count());
+    facts.filter(|fact| matches!(fact, Fact::Admitted(_)))
 }
 
 pub fn tell_of_newcomers<'a>(depot: &Peer, admissions: impl Iterator<Item = &'a Fact>) {
@@ -37,6 +45,14 @@ impl Node {
     /// A one-off sync must leave nothing for later.
     pub(super) fn swaps_newcomers_with(&self, peer: &Peer) -> bool {
         self.replica.is_depot() && peer.is_depot() && !self.is_brief && !peer.is_brief
+    }
+
+    pub(super) fn far_depots(&self) -> BTreeSet<PublicKey> {
+        let tells = |it: &Peer| self.swaps_newcomers_with(it) && !it.state().conduct.is_silent;
+        let mut far = BTreeSet::from_iter(self.view().roster.depots().map(|it| it.key()));
+        self.depots().iter().filter(|it| tells(it)).for_each(|it| _ = far.remove(&it.certificate.key()));
+        far.remove(&self.replica.key());
+        far
     }
 
     pub(super) async fn hear_newcomers(&self, peer: &Peer, mut admissions: Vec<Fact>) -> Result<()> {
@@ -74,12 +90,27 @@ impl Node {
         }
     }
 
+    /// An operator who revokes a depot must be shown whom it has admitted, also at a depot that has no link to it.
+    async fn pass_on_from_afar(&self, peer: &Peer, roster: &Roster, places: Range<u64>) -> Result<()> {
+        if places.is_empty() {
+            return Ok(());
+        }
+        let far: BTreeSet<PublicKey> = ask(&peer.caller, &Request::FarDepots).await?;
+        let is_from_afar = |fact: &&Fact| fact.signer().is_some_and(|it| far.contains(&it));
+        tell_of_newcomers(peer, admissions_in(roster, places).filter(is_from_afar));
+        Ok(())
+    }
+
     async fn keep_passing_newcomers_on(&self, peer: &Peer) -> Result<Infallible> {
+        let mut looked_at = 0;
         loop {
             peer.until(|| peer.told.lock().facts.has_held_back().then_some(())).await;
             let due = Instant::now() + HELD_BACK_FOR;
             let roster = loop {
                 let roster = self.view().roster.clone();
+                let Range { start, end } = peer.told.lock().facts.held_back(&roster);
+                self.pass_on_from_afar(peer, &roster, start.max(looked_at)..end).await?;
+                looked_at = end;
                 sleep(QUIET_FOR).await;
                 if self.view().roster.fact_count() == roster.fact_count() || Instant::now() >= due {
                     break roster;

@@ -1,6 +1,7 @@
 //! Bringing two replicas' rosters together over a link.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use itertools::Itertools;
 use larch_net::Link;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::sync::Node;
 use crate::sync::link::conversation::next_known;
 use crate::sync::link::message::{Notice, tell};
-use crate::sync::link::newcomers::tell_of_newcomers;
+use crate::sync::link::newcomers::{admissions_in, tell_of_newcomers};
 use crate::sync::link::peer::Peer;
 use crate::{Error, Result};
 
@@ -44,13 +45,17 @@ impl ToldFacts {
         self.held_back_from.is_some()
     }
 
+    /// Where `roster` has the facts that were held back.
+    pub fn held_back(&self, roster: &Roster) -> Range<u64> {
+        let end = self.count.min(roster.fact_count());
+        self.held_back_from.unwrap_or(end)..end
+    }
+
     /// Those of the admissions that were held back which `roster` has.
     pub fn take_held_back<'a>(&mut self, roster: &'a Roster) -> impl Iterator<Item = &'a Fact> + use<'a> {
-        let end = self.count.min(roster.fact_count());
-        let start = self.held_back_from.unwrap_or(end);
-        self.held_back_from = self.held_back_from.map(|it| it.max(end)).filter(|&it| it < self.count);
-        let facts = roster.facts_after(start).dropping_back(roster.facts_after(end).count());
-        facts.filter(|fact| matches!(fact, Fact::Admitted(_)))
+        let places = self.held_back(roster);
+        self.held_back_from = self.held_back_from.map(|it| it.max(places.end)).filter(|&it| it < self.count);
+        admissions_in(roster, places)
     }
 }
 
