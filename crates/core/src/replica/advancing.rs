@@ -208,7 +208,7 @@ fn still_to_write_off(depot: &Replica, session: &Session, lost: &[CommitId]) -> 
     let (commits, next_height) =
         (Commits::read(session)?, current(session)?.mainline.ledger.next_height(session, &[])?);
     let (waiting, barred) = (inbox(session)?.waiting, Gate::open(depot, session)?.barred()?);
-    let mut due = Vec::new();
+    let (put_off, mut due) = (larch_history::Arrears::awaited(session)?, Vec::new());
     for &id in lost {
         let refuse = |reason| Err(Error::Invalid(format!("commit {} {reason}", id.short())));
         if id.height.saturating_sub(next_height) > LONGEST_LOST_CHAIN {
@@ -216,9 +216,14 @@ fn still_to_write_off(depot: &Replica, session: &Session, lost: &[CommitId]) -> 
         }
         match commits.state(id)? {
             _ if barred.iter().any(|it| it.id == id) => due.push(id),
+            // It still merges if the history that it waits for ever comes.
+            _ if put_off.contains_key(&id) && !current(session)?.mainline.ledger.lists(session, id)? => {
+                due.push(id)
+            }
             CommitState::Merged { is_here: false } if larch_history::Arrears::exist(session)? => {
                 return refuse(
-                    "is in mainline, and has yet to come; link this depot to one that has all of history",
+                    "is in mainline, and has yet to come; link this depot to one that has all of history, or if \
+                     there is none, write off the commit that waits for it",
                 );
             }
             state if !state.is_here() && waiting.iter().any(|(_, needs)| needs.contains(&id)) => due.push(id),

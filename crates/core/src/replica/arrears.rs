@@ -61,6 +61,23 @@ impl Replica {
         super::commit_if_any(&session, batch).map(|()| lacking)
     }
 
+    /// Takes the commits that have just `come` off the list, and then any at its start that had come before.
+    #[doc(hidden)]
+    pub fn strike_off_arrears(&self, mut come: Vec<CommitId>) -> Result<()> {
+        if !Arrears::exist(&self.session()?)? {
+            return Ok(());
+        }
+        come.sort();
+        come.dedup();
+        self.still_in_arrears(come)?;
+        loop {
+            let first = Arrears::listed(&self.session()?, None, limits().commits_packed_at_once)?;
+            if first.is_empty() || !self.still_in_arrears(first)?.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
     /// For a list of arrears that is damaged. Every commit is then looked for once more.
     #[doc(hidden)]
     pub fn list_arrears_afresh(&self) -> Result<()> {

@@ -84,7 +84,7 @@ impl KnownDeletions {
         let mut unknown = Vec::new();
         for (id, span) in &self.unlisted {
             let part = span.intersection(wanted);
-            match (!part.is_empty()).then(|| COMMITS.get(session, id)).transpose()?.flatten() {
+            match (!part.is_empty()).then(|| COMMITS.if_here(session, id)).transpose()?.flatten() {
                 Some(held) => add(&mut part.ranges().flat_map(|it| deleted_keys(session, held.change, it)))?,
                 None => unknown.extend(part.ranges()),
             }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use itertools::Itertools;
+use larchdb::bundle::Scope;
 use larchdb::{Environment, Replica, Role, Settings};
 
+use crate::support::members::bundle;
 use crate::support::*;
 
 const HOUR: u64 = 3600;
@@ -58,4 +60,23 @@ fn by_date_by_key_and_by_revision() {
         assert_eq!(answers(&clone, &times), expected, "{name}");
         source = Fleet { served: serve(&clone, &[]), depot: clone, dir: source.dir };
     }
+}
+
+#[test]
+fn with_a_bundle_that_has_only_what_a_van_lacks() {
+    let fleet = Fleet::with_keys(20_000);
+    let [early, late] = ["early", "late"].map(|name| fleet.van(name));
+    for van in [&early, &late] {
+        commit_edit(&home(van), larchdb::Edit::put(van.name().to_owned(), "surveyed"));
+    }
+    fleet.sync(&early);
+    // No commit is ever made on this van's mainline.
+    let van = fleet.van("van");
+    fleet.sync(&late);
+    let new = fleet.join("depot-2", Role::Depot);
+    let request = new.apply_bundle(&bundle(&van, Scope::Commits)[..]).unwrap().bundle;
+    let reply = bundle(&new, Scope::Reply(request.into()));
+    van.apply_bundle(&reply[..]).unwrap();
+    assert_eq!(main_of(&van).root(), main_of(&new).root());
+    assert!(reply.len() < 5000, "{}", reply.len());
 }

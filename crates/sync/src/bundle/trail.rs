@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use larch_core::replica::dates::ledger_once_had;
 use larch_core::replica::{current, retained};
-use larch_history::{CommitId, Ledger};
+use larch_history::{CommitId, Ledger, Mainline};
 use larch_store::Session;
 use larch_tree::Hash;
 use serde::{Deserialize, Serialize};
@@ -88,11 +89,17 @@ pub fn add_step_across_a_fork(exchange: &Exchange, request: &Bundle) -> Result<(
     if retained(&session, own)?.is_some() || stored.as_ref().is_some_and(|route| route.start() == Some(own)) {
         return Ok(());
     }
-    let added = match request.trail.ledger(&session)? {
+    let ledger = match request.trail.ledger(&session)? {
+        // A clone keeps only the ledgers that commits name.
+        Err(NoDelta::TooFarBack) => ledger_once_had(&session, own)?.ok_or(NoDelta::TooFarBack),
+        found => found,
+    };
+    let added = match ledger {
         Ok(ledger) => exchange.add_direct_step(Base::Rebuilt(own, ledger), None, stored.as_ref(), 0)?,
         Err(reason) => Err(reason),
     };
-    if let (Err(reason), None) = (added, stored) {
+    let is_from_nothing = stored.is_none_or(|route| route.start() == Some(Mainline::default().id()));
+    if let (Err(reason), true) = (added, is_from_nothing && own != Mainline::default().id()) {
         tracing::warn!(
             van = request.maker,
             reason = reason.name(),

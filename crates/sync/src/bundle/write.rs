@@ -54,6 +54,7 @@ impl Replica {
         out: impl Write,
     ) -> Result<Bundle> {
         // Another depot would take the maker for a copy of all its mainline.
+        self.strike_off_arrears(Vec::new())?;
         larch_history::Arrears::refuse_any(&self.session()?)?;
         if !matches!(scope, Scope::Commits | Scope::Reply(_)) {
             self.scope().require_full("give mainline in a bundle")?;

@@ -38,9 +38,16 @@ impl Around {
 }
 
 /// The next commits to ask a depot for, oldest first, leaving out those that it has been `asked` for already.
-pub fn to_ask_for(van: &Replica, asked: &BTreeSet<CommitId>) -> Result<Vec<(CommitId, Option<Around>)>> {
+/// They may be only so many of the `newest`.
+pub fn to_ask_for(
+    van: &Replica,
+    asked: &BTreeSet<CommitId>,
+    newest: Option<usize>,
+) -> Result<Vec<(CommitId, Option<Around>)>> {
     let session = &van.session()?;
-    let unkept = van.holdings().wanted(session)?;
+    let mut unkept = van.holdings().wanted(session)?;
+    unkept.retain(|id| !asked.contains(id));
+    unkept.drain(..newest.map_or(0, |most| unkept.len().saturating_sub(most)));
     if unkept.is_empty() {
         return Ok(Vec::new());
     }
@@ -49,7 +56,7 @@ pub fn to_ask_for(van: &Replica, asked: &BTreeSet<CommitId>) -> Result<Vec<(Comm
     mainlines.retain(|it| it.number <= newest.number);
     mainlines.sort_by_key(|it| Reverse(it.number));
     let (mut wanted, mut needless) = (Vec::new(), Batch::default());
-    for id in unkept.into_iter().filter(|id| !asked.contains(id)) {
+    for id in unkept {
         if tables::COMMITS.has(session, &id)? || !newest.mainline.ledger.has_merged(session, id)? {
             larch_core::replica::custody::stop_awaiting_copy(session, &mut needless, id)?;
             continue;

@@ -148,7 +148,7 @@ impl<'a> Gate<'a> {
         commits: &[HeldCommit],
     ) -> Result<()> {
         let session = replica.session()?;
-        let (gate, mut has_barred) = (Gate::open(replica, &session)?, false);
+        let (gate, mut has_barred, mut old) = (Gate::open(replica, &session)?, false, Vec::new());
         for (count, held) in commits.iter().enumerate() {
             if count > 0 && count % MOST_IN_A_BATCH == 0 {
                 holding.commit(std::mem::take(&mut batch))?;
@@ -163,13 +163,16 @@ impl<'a> Gate<'a> {
                     continue;
                 }
                 Place::Inbox => Commits::share(&mut batch, held.id),
-                Place::History => {}
+                Place::History => old.push(held.id),
             }
             if gate.commits.has_bar(held.id)? {
                 Commits::lift_bar(&mut batch, held.id);
             }
         }
         commit_if_any(holding, batch)?;
+        if !old.is_empty() {
+            replica.strike_off_arrears(old)?;
+        }
         commits.iter().for_each(|held| replica.renew_author(&gate.roster, &held.commit.certificate));
         // One may have been accepted meanwhile.
         if has_barred { Gate::sift(replica) } else { Ok(()) }

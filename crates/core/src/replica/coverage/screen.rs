@@ -86,7 +86,7 @@ impl Screen {
     /// Whether the commit is known to write only keys that the member may read.
     fn shows(&self, session: &Session, id: CommitId) -> Result<bool> {
         let Some(only) = &self.only else { return Ok(true) };
-        let Some(held) = COMMITS.get(session, &id)? else { return Ok(false) };
+        let Some(held) = COMMITS.if_here(session, &id)? else { return Ok(false) };
         Ok(first_outside(session, held.keyed_trees(), only)?.is_none())
     }
 

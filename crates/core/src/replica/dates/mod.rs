@@ -72,16 +72,25 @@ pub(super) fn any_mainline(session: &Session, id: MainlineId) -> Result<Option<M
     if kept.is_some() || !is_on_a_depot(session)? {
         return Ok(kept);
     }
+    match arrival_of(session, id)?.map(|number| Dated { number, id }.whole(session)).transpose() {
+        Err(Error::NotRetained(_)) => Ok(None),
+        made => made,
+    }
+}
+
+/// The ledger of a mainline that this depot, or the one that it was cloned from, has had.
+pub fn ledger_once_had(session: &Session, id: MainlineId) -> Result<Option<Ledger>> {
+    arrival_of(session, id)?.map_or(Ok(None), |number| ledger_of_arrival(session, number))
+}
+
+fn arrival_of(session: &Session, id: MainlineId) -> Result<Option<u64>> {
     // Newest first, so the search takes far less than making that mainline does.
     for first in (0..=Order::read(session)?.arrivals() / ARRIVALS_PER_SEARCH).rev() {
         for item in ARRIVALS.from(session, &(first * ARRIVALS_PER_SEARCH)).take(ARRIVALS_PER_SEARCH as usize)
         {
             let (number, arrival) = item?;
             if arrival.mainline == id {
-                return match (Dated { number, id }).whole(session) {
-                    Err(Error::NotRetained(_)) => Ok(None),
-                    made => made.map(Some),
-                };
+                return Ok(Some(number));
             }
         }
     }

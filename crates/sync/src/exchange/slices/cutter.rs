@@ -269,7 +269,7 @@ pub(super) fn ledgers_before(session: &Session, newest: Ledger) -> Result<Vec<Ha
     let (mut found, mut later) = (Vec::new(), newest);
     for rank in (0..u64::BITS).map_while(|doublings| newest.len().checked_sub(1 << doublings)) {
         if let Some((id, _)) = newest.at_rank(session, rank)?
-            && let Some(HeldCommit { ledger, .. }) = unless_damaged(COMMITS.get(session, &id))?.flatten()
+            && let Some(HeldCommit { ledger, .. }) = unless_damaged(COMMITS.if_here(session, &id))?.flatten()
             && (1..later.len()).contains(&ledger.len())
             && ledger.gained_since(session, later).next().transpose()?.is_none()
         {

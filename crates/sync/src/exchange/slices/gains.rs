@@ -92,7 +92,7 @@ impl Cutter<'_> {
         for importer in importers {
             let (id, summary) = importer?;
             // An edit that was imported and then changed back is in no commit.
-            if let Some(held) = COMMITS.get(session, &id)?
+            if let Some(held) = COMMITS.if_here(session, &id)?
                 && !Stint::of(&held.commit)?.has_returned_any()
                 && !held.writes_beyond(session, &others)?
             {

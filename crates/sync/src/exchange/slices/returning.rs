@@ -73,7 +73,7 @@ impl Cutter<'_> {
         after: &mut Hash,
     ) -> Result<Option<(Returned, HeldCommit)>> {
         let name = self.device.name();
-        let Some(held) = COMMITS.get(session, &id)?.filter(|it| it.author() == name && !it.commit.bulk)
+        let Some(held) = COMMITS.if_here(session, &id)?.filter(|it| it.author() == name && !it.commit.bulk)
         else {
             return Ok(None);
         };

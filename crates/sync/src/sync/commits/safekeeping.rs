@@ -11,6 +11,7 @@ use itertools::Itertools;
 use larch_core::replica::current;
 use larch_core::replica::custody::is_too_large;
 use larch_history::CommitId;
+use larch_records::limits::limits;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -28,6 +29,7 @@ use crate::tables::{COMMITS, UNKEPT};
 use crate::{Error, Result};
 
 const AT_ONCE: usize = 64;
+const FIRST_OF_A_NEW_DEPOT: usize = 4;
 const RUNS_AT_ONCE: usize = 4;
 /// With less room for copies than this, each is measured against it.
 const ROOM_FOR_RUNS: u64 = 32 << 20;
@@ -70,11 +72,17 @@ impl Node {
         let _turn = depot.taking_copies.lock().await;
         // Mainline goes on arriving meanwhile, and a depot may commit faster than this can follow.
         let newest = self.work(|node| UNKEPT.keys(&node.replica.session()?)).await?.pop();
+        // A new depot has only the newest commits. So it is asked for ever more of those, until it lacks one.
+        let mut only_newest = depot.state().lacks_history.then_some(FIRST_OF_A_NEW_DEPOT);
         loop {
-            let passed_over = declined.clone();
+            if only_newest.is_some() && !declined.is_empty() {
+                return Ok(());
+            }
+            let (passed_over, most) = (declined.clone(), only_newest);
+            only_newest = most.map(|most| limits().copies_in_a_round.min(2 * most));
             let asking = self.work(move |node| -> Result<_> {
                 let at_once = if node.replica.room().fits(ROOM_FOR_MANY)? { AT_ONCE } else { 1 };
-                Ok((to_ask_for(&node.replica, &passed_over)?, at_once))
+                Ok((to_ask_for(&node.replica, &passed_over, most)?, at_once))
             });
             let (mut wanted, at_once) = asking.await?;
             wanted.retain(|(id, _)| Some(*id) <= newest);

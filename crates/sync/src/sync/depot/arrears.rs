@@ -29,6 +29,7 @@ const BYTES_PER_ROUND: u64 = 128 << 20;
 impl Depot {
     pub(super) async fn keep_taking_history(&self) -> Result<()> {
         self.until(None, |view| view.lacks_history.then_some(())).await;
+        self.write(|node| node.replica.strike_off_arrears(Vec::new())).await?;
         let links = || self.depots().iter().map(|it| (it.since, it.state().lacks_history)).collect_vec();
         let (asked, mut outcome) = (links(), Ok(()));
         for depot in self.depots().into_iter().sorted_by_cached_key(|it| it.state().lacks_history) {

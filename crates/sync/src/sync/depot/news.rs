@@ -23,14 +23,19 @@ impl Depot {
         self.tell_course(telling);
         telling.heir_lapses();
         telling.ticks();
-        let lacks = telling.view.lacks_history || self.is_passing_copy.load(Relaxed);
-        telling.news.lacks_history =
-            (std::mem::replace(&mut telling.told.lacks_history, lacks) != lacks).then_some(lacks);
+        self.tell_of_history(telling);
         telling.offer_all();
         self.tell_addresses(telling, Addresses::new());
     }
 
+    fn tell_of_history(&self, telling: &mut Telling) {
+        let lacks = telling.view.lacks_history || self.is_passing_copy.load(Relaxed);
+        telling.news.lacks_history =
+            (std::mem::replace(&mut telling.told.lacks_history, lacks) != lacks).then_some(lacks);
+    }
+
     pub(in crate::sync) fn tell_van(&self, telling: &mut Telling) {
+        self.tell_of_history(telling);
         self.tell_addresses(telling, self.depot_addresses.lock().clone());
         // Only a few are told, so the commits that the van has offered come first.
         let holds = telling.view.holds.values();
@@ -52,7 +57,13 @@ impl Depot {
         loop {
             let fresh = self.until(None, |view| {
                 let is_behind = self.state.is_behind.load(Relaxed);
-                let word = (view.head, view.holds.clone(), is_behind, self.search.lock().clone());
+                let word = (
+                    view.head,
+                    view.holds.clone(),
+                    is_behind,
+                    view.lacks_history,
+                    self.search.lock().clone(),
+                );
                 let is_stale = last.as_mut().is_some_and(|(roster, old)| {
                     let earlier = std::mem::replace(roster, view.roster.clone());
                     view.roster.has_only_newcomers_since(&earlier) && *old == word

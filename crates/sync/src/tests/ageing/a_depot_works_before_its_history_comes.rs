@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
+use larch_core::files::{self, ExportOptions, Format, ReadOptions};
 use larch_core::replica::{current, on_two_depots};
 use larch_history::index::{self, Urgency};
 use larch_store::{Batch, MemoryDisk};
@@ -13,10 +14,13 @@ use super::old_commits_are_packed::{
     PACKS, aged, assert_the_index_has_every_writer, clone_onto, history, pack_all, repair, ruin_tree, serving,
 };
 use super::{Ager, DISPUTED, FLAG, MISTAKE, Shape};
-use crate::sync::{Node, Synced};
+use crate::bundle::Scope;
+use crate::sync::{Node, Synced, clone_only_over};
 use crate::tables::{ARREARS, TIERS};
-use crate::tests::support::{home, in_memory, main_of, text};
-use crate::{Environment, Error, Limits, Replica, Result, Role};
+use crate::tests::support::members::bundle;
+use crate::tests::support::photos::round;
+use crate::tests::support::{commit_edit, home, in_memory, main_of, text};
+use crate::{Coverage, Edit, Environment, Error, KeyRange, Limits, Replica, Result, Role};
 
 /// The source, what aged it, and a new depot on `disk`.
 fn fleet(disk: &MemoryDisk) -> (Replica, Ager, Replica) {
@@ -128,15 +132,135 @@ fn alone_it_merges_all_but_the_work_that_needs_history() {
     assert_eq!(problems_after_a_minute(&new), ["waiting"]);
 
     assert!(sync(&source, &new).unwrap().unconfirmed.commits > 0, "the source must not be retired yet");
-    assert!(matches!(
-        new.write_bundle(&crate::bundle::Scope::Commits, Vec::new()),
-        Err(Error::HistoryToCome(_))
-    ));
+    assert!(matches!(new.write_bundle(&Scope::Commits, Vec::new()), Err(Error::HistoryToCome(_))));
     sync(&new, &source).unwrap();
     assert_eq!(sync(&source, &new).unwrap().unconfirmed.commits, 0);
     assert_eq!(text(&new.integrate().unwrap().main, "later").unwrap(), "work");
     assert_eq!(main_of(&new).origin().mainline, source.integrate().unwrap().main.origin().mainline);
     assert_is_whole(&new, &source);
+}
+
+fn prefix(keys: &str) -> Coverage {
+    KeyRange::prefix(keys.as_bytes()).into()
+}
+
+fn device_of(depot: &Replica, name: &str, only: &str) -> Result<Replica> {
+    let (disk, clock) = (Arc::new(MemoryDisk::new()), Arc::new(|| 1 << 30));
+    let (environment, invitation) =
+        (Environment { disk, clock, ..Environment::default() }, depot.invite(name, Role::Van)?);
+    serving(depot, async |dial| {
+        let connect = async |secret: larch_trust::SecretKey| Ok(dial(secret.public()));
+        clone_only_over(
+            environment,
+            "/device".as_ref(),
+            &invitation,
+            &prefix(only),
+            Default::default(),
+            connect,
+        )
+        .await
+    })
+}
+
+/// The office makes so many small commits, and a new depot then leaves most of them for later.
+fn cloned_after(commits: usize, source: &Replica) -> Replica {
+    for number in 0..commits {
+        commit_edit(&home(source), Edit::put(format!("note/{number}"), "seen"));
+        if number % 20 == 19 {
+            source.integrate().unwrap();
+        }
+    }
+    Limits { commits_left_for_later: 50, ..PACKS }.simulate();
+    pack_all(source);
+    let new = join(source, "depot-2", Role::Depot);
+    assert!(new.history_to_come().unwrap().unwrap().commits > commits as u64 / 2);
+    new
+}
+
+#[test]
+fn it_serves_a_new_device_and_one_that_adds_a_range() {
+    let (source, spill) = (in_memory(&MemoryDisk::new()), tempfile::tempdir().unwrap());
+    commit_edit(&home(&source), Edit::put("7", r#"{"lot":7,"use":"orchard"}"#));
+    let (options, mut file) =
+        (ExportOptions { format: Format::Csv, range: KeyRange::ALL, name: None }, Vec::new());
+    source.export("main", &options, &mut file, |_| ()).unwrap();
+    let edited = String::from_utf8(file).unwrap().replace("orchard", "meadow");
+    let import = |replica: &Replica| {
+        let by_lot = ReadOptions { key: Some("lot".into()), ..ReadOptions::default() };
+        home(replica).import_file(files::read(edited.as_bytes(), &by_lot, spill.path())?, false, || Ok(()))
+    };
+    import(&source).unwrap();
+    home(&source).commit("").unwrap();
+    commit_edit(&home(&source), Edit::put("7", r#"{"lot":7,"use":"orchard"}"#));
+    let early = device_of(&source, "device-1", "note/").unwrap();
+    let new = cloned_after(200, &source);
+
+    early.scope().add(&prefix("7")).unwrap();
+    sync(&early, &new).unwrap();
+    assert_eq!(text(&main_of(&early), "note/199").unwrap(), "seen");
+    for device in [early, device_of(&new, "device-2", "7").unwrap()] {
+        // It has been told of the import, so the file cannot undo the correction.
+        import(&device).ok();
+        assert!(text(&home(&device).snapshot().unwrap(), "7").unwrap().contains("orchard"));
+    }
+}
+
+#[test]
+fn history_counts_as_here_when_a_bundle_brings_it() {
+    let source = in_memory(&MemoryDisk::new());
+    let van = join(&source, "van-1", Role::Van);
+    let new = cloned_after(200, &source);
+    new.apply_bundle(&bundle(&source, Scope::Commits)[..]).unwrap();
+    assert_eq!(new.history_to_come().unwrap(), None);
+    new.back_up("/backup").unwrap();
+    round(&van, &new);
+}
+
+#[test]
+fn a_list_of_arrears_that_have_all_come_stops_no_bundle() {
+    let depot = in_memory(&MemoryDisk::new());
+    commit_edit(&home(&depot), Edit::put("lot", "orchard"));
+    depot.integrate().unwrap();
+    depot.list_arrears_afresh().unwrap();
+    bundle(&depot, Scope::Commits);
+    assert_eq!(depot.history_to_come().unwrap(), None);
+}
+
+#[test]
+fn a_van_takes_the_copies_that_it_can_give_and_does_not_keep_asking_for_the_rest() {
+    let source = in_memory(&MemoryDisk::new());
+    let van = join(&source, "van-1", Role::Van);
+    let new = cloned_after(600, &source);
+    let newest = commit_edit(&home(&new), Edit::put("lot", "orchard"));
+    let sent = [(); 3].map(|()| sync(&van, &new).unwrap().traffic.sent);
+    assert!(sent[2] < 6000, "{sent:?}");
+    assert!(crate::tables::COMMITS.has(&van.session().unwrap(), &newest).unwrap());
+    sync(&new, &source).unwrap();
+    sync(&van, &new).unwrap();
+    assert!(!van.holdings().awaits_copies().unwrap());
+}
+
+#[test]
+fn writing_off_a_commit_that_waits_for_history_frees_the_work_after_it() {
+    let (source, _, new) = fleet(&MemoryDisk::new());
+    let van = join(&new, "crew-1", Role::Van);
+    for (key, value) in [(FLAG, "busy"), (FLAG, "idle"), ("later", "work")] {
+        commit_edit(&home(&van), Edit::put(key, value));
+    }
+    assert_eq!(sync(&van, &new).unwrap().commits_stuck, 2);
+    let first = new.status().unwrap().waiting[0].id;
+    assert_eq!(text(&new.write_off(&[first]).unwrap().main, "later").unwrap(), "work");
+    home(&van).put("latest", "work").unwrap();
+    assert_eq!(sync(&van, &new).unwrap().commits_stuck, 1);
+    assert_eq!(text(&main_of(&van), "latest").unwrap(), "work");
+
+    // If the history comes after all, nothing is lost.
+    for _ in 0..2 {
+        sync(&new, &source).unwrap();
+    }
+    assert_eq!(sync(&van, &new).unwrap().commits_stuck, 0);
+    assert_eq!(text(&main_of(&van), FLAG).unwrap(), "idle");
+    assert_eq!(main_of(&new).origin().mainline, source.integrate().unwrap().main.origin().mainline);
 }
 
 #[test]
