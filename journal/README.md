@@ -234,6 +234,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Splitting the crate](splitting-the-crate.md)
 - [Owners for tables](owners-for-tables.md)
 - [A manual of recipes](a-manual-of-recipes.md)
+- [Promises that left the docs](promises-that-left-the-docs.md)
 - [Each table has a nature](each-table-has-a-nature.md)
 - [Owners for commits, and layers that a test checks](owners-and-layers.md)
 - [Tables and types](tables-and-types.md)
