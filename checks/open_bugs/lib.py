@@ -68,11 +68,13 @@ def must(replica: str, *words: str, larch: str = LARCH, stdin: str = "") -> str:
 
 
 class Server:
-    def __init__(self, replica: str) -> None:
+    def __init__(self, replica: str, peers: Sequence["Server"] = ()) -> None:
         self.replica, log = replica, Path(f"serve-{len(_servers)}.log")
         line = [LARCH, "-C", replica, "--json", "serve", "--listen", "127.0.0.1:0"]
+        line += [f"--peer={peer.address}" for peer in peers]
         with log.open("w") as output:
             _servers.append(process := subprocess.Popen(line, stdout=output, stderr=output))
+        self.process = process
         while not (found := [it for it in log.read_text().split("\n")[:-1] if '"listening"' in it]):
             if process.poll() is not None:
                 end(NOT_SET_UP, f"{replica} does not serve: {log.read_text()}")

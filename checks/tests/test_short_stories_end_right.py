@@ -11,9 +11,11 @@ from checks.harness.scripts import RIGHT, run_script
     "script",
     [
         "a-one-way-bundle-leaves-a-depot-behind.sh",
+        "a-restored-depot-mends-what-verify-found.py",
         "a-save-that-two-depots-had-is-on-a-van.sh",
         "an-undone-photo-travels-with-a-large-commit.sh",
         "an-unedited-row-brings-back-a-replaced-side.py",
+        "backups-by-the-manual-keep-every-photo.py",
     ],
 )
 def test_it_ends_right(program: Path, script: str) -> None:

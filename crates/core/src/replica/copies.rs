@@ -192,7 +192,8 @@ impl Replica {
         }
         LIFE.expect_unchanged(&mut batch, &session, &())?;
         LIFE.set(&mut batch, &(), &life);
-        Ok(session.commit(batch)?)
+        session.commit(batch)?;
+        if has_moved { self.heed_word_of_damage() } else { Ok(()) }
     }
 
     /// Has each branch seal what it was doing, before it is next written. Unless the replica `has_moved`, that is only

@@ -21,6 +21,7 @@ pub mod deletions;
 mod duties;
 pub mod failures;
 mod folder;
+mod found_in_a_copy;
 mod group;
 mod guard;
 pub(crate) mod head_edit;

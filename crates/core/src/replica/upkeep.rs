@@ -59,7 +59,7 @@ impl Replica {
         let has_wrong_bytes = has_wrong_bytes || flaws.contains(&Flaw::WrongBytes);
         let attachments = self.attachments().verify(self.may_tidy(), on_progress)?;
         let lost = rescue::unless_damaged(self.inventory()?.lost_history())?;
-        Ok(Verified {
+        let found = Verified {
             lost_commits: lost.map_or(0, |it| it.count()),
             attachments,
             nodes,
@@ -68,7 +68,11 @@ impl Replica {
             only_in_deleted_work,
             damaged_deltas,
             has_wrong_bytes,
-        })
+        };
+        if !self.may_tidy() {
+            self.leave_word_of_damage(&found);
+        }
+        Ok(found)
     }
 
     /// Makes a `copy`, and tries once more if it met damage that lay only in deleted work.

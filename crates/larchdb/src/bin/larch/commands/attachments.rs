@@ -189,6 +189,10 @@ fn require_no_other(
     }
 }
 
+pub fn depots_in_fleet(depot: &Replica) -> Result<usize> {
+    Ok(depot.members()?.iter().filter(|it| it.role == Role::Depot && !it.revoked).count())
+}
+
 /// Names keys of mainline whose attachments this depot lacks, and so does any peer that it `has_asked`.
 pub fn absent_line(
     depot: &Replica,
@@ -199,8 +203,7 @@ pub fn absent_line(
     if absent.is_empty() {
         return Ok(None);
     }
-    let has_partner =
-        depot.members()?.iter().any(|it| it.role == Role::Depot && !it.revoked && it.name != depot.name());
+    let has_partner = depots_in_fleet(depot)? > 1;
     let count = show::count(absent.len() as u64, "attachment");
     let keys = Vec::from_iter(absent.iter().take(NAMED).map(|it| OneLine(&it.0).to_string())).join(", ");
     let more = if absent.len() > NAMED { ", and others that `larch verify --json` lists" } else { "" };
@@ -219,7 +222,7 @@ pub fn left_exposed(depot: &Replica) -> Result<Vec<String>> {
     let attachments = depot.attachments();
     attachments.place_again()?;
     let status = attachments.status()?;
-    let is_alone = depot.members()?.iter().filter(|it| it.role == Role::Depot && !it.revoked).count() == 1;
+    let is_alone = depots_in_fleet(depot)? == 1;
     let single = if is_alone { status.kept } else { status.on_one_depot };
     let single = (single.count > 0).then(|| format!("this depot now has the only copy of {}", some(single)));
     Ok(single.into_iter().chain(absent_line(depot, &attachments.not_kept_here()?, false)?).collect())

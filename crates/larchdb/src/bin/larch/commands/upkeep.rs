@@ -135,6 +135,11 @@ pub fn backup(context: &mut Context, Backup { dir, update, expose_key }: Backup)
     })?;
     let (branch, done) = (copy.default_branch(), format!("Backed up to {}", dir.display()));
     print_save(context, &done, show::replica_row(&copy), branch, &copy.snapshot(branch)?)?;
+    if replica.is_depot() && super::attachments::depots_in_fleet(&replica)? > 2 {
+        context
+            .out
+            .note("this has only the attachments that this depot keeps, so back up the other depots too");
+    }
     Ok(replica.name_lost_edits()?)
 }
 
