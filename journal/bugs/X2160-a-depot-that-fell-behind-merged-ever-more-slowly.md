@@ -10,5 +10,5 @@ As commits waited, the ledgers that they named grew older, and the oldest in a t
 **Fix.** The inbox takes two seconds of merging. Tasks that read it pause for longer as it grows, and share their readings. Short jobs queue for a few threads. Each commit is searched for only as far back as its own ledger.
 [Overload costs waiting](../overload-costs-waiting.md) has the measurements.
 
-**Tests.** `the_inbox_takes_two_seconds_of_ticks`, `a_full_inbox_keeps_members_out_and_depots_only_during_a_merge`, `a_longer_inbox_is_read_less_often` and
+**Tests.** `the_inbox_takes_four_seconds_of_ticks`, `a_full_inbox_keeps_members_out_and_depots_only_during_a_merge`, `a_longer_inbox_is_read_less_often` and
 `a_commit_from_an_old_mainline_adds_nothing_to_the_cost_of_the_others_in_its_step`. `benches/overload.py` shows the whole on real processes.

@@ -17,3 +17,5 @@ The second is that a commit now costs the leader more: about 5 ms of processor, 
 **Open.** No fix has been tried. Run both builds on one set of machines, and then with the limit raised.
 
 **Test.** None shows it on one machine yet.
+
+**The question for many machines.** Why does a tick of 500 commits take 1.5 s with 20,000 devices and eight depots, when one of 2,600 takes 1.6 s? Three depots with 2,000 devices do not show it, and 20,000 devices do not fit on one machine.

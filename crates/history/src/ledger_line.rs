@@ -70,6 +70,11 @@ impl LedgerLine {
 }
 
 impl Ledger {
+    /// Whether this process has lately reached it from `earlier` by merging, so that it [includes](Ledger::includes) that one.
+    pub fn is_known_to_include(self, session: &Session, earlier: Ledger) -> bool {
+        LedgerLine::of(session).leads(earlier, self)
+    }
+
     /// [`with`](Ledger::with), for a ledger that a merge of more commits is about to pass through.
     pub fn with_on_line(self, session: &Session, commits: &[HeldCommit]) -> Result<Ledger> {
         self.with(session, commits).inspect(|new| LedgerLine::of(session).extend(self, *new))

@@ -1,5 +1,7 @@
 //! Advancing mainline. The owners of commits, custody and rescue are each told from here.
 
+use std::cell::Cell;
+
 use larch_history::{
     BranchHead, CommitId, HeldCommit, Inbox, Indexed, MOST_PARENTS, Mainline, Retained, integrate,
 };
@@ -78,11 +80,16 @@ impl Replica {
         self.merge_inbox(None).map(drop)
     }
 
-    /// Says how many commits merged, and why one was set aside.
+    /// Says how many commits merged, and why one was set aside. A server may go on bringing more for ever, so this ends
+    /// with those that were here at first, and one more step for any that merging them has put back.
     fn merge_inbox(&self, on_progress: OnProgress) -> Result<(usize, Option<Error>)> {
         let (mut commits, mut done, mut failure) = (0, 0u64, None);
+        let (mut first, is_last) = (None, Cell::new(false));
         let mut choose = |session: &Session, mainline: Mainline| {
-            let ready = Inbox::read(session, mainline.ledger)?.ready;
+            let here = tables::INBOX.keys(session)?;
+            let first = first.get_or_insert_with(|| here.clone());
+            let ready = Inbox::sort(session, mainline.ledger, here)?.ready;
+            is_last.set(ready.iter().all(|held| first.binary_search(&held.id).is_err()));
             let total = done.saturating_add(HeldCommit::edits_in(&ready));
             let step = first_step(ready, LARGEST_STEP);
             if let Some(tell) = on_progress {
@@ -93,12 +100,16 @@ impl Replica {
         };
         loop {
             match self.advance_or_set_aside(Stride::Step, &mut choose, integrate)? {
-                Advance::Merged(0) => return Ok((commits, failure)),
+                Advance::Merged(0) => break,
                 Advance::Merged(more) => commits += more,
                 Advance::SetAside(error) => failure = failure.or(Some(error)),
             }
             super::indexing::index_unless_served(self);
+            if is_last.get() {
+                break;
+            }
         }
+        Ok((commits, failure))
     }
 
     /// On a depot, lets [held](crate::Review::held) commits merge. Their authors' later commits are judged afresh.

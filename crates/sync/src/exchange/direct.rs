@@ -12,7 +12,7 @@ use larch_records::limits::limits;
 use larch_store::{Batch, Session};
 use larch_transfer::Parcel;
 use larch_tree::KeyRange;
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use super::Exchange;
 use super::net_change::guess_bytes;

@@ -7,7 +7,7 @@ use larch_core::replica::steps::LENT_FOR;
 use larch_history::{CommitId, HeldCommit, Retained};
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, Tree};
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use super::Exchange;
 use super::step::Step;

@@ -38,7 +38,7 @@ pub mod uploads;
 
 pub use larch_core::replica::steps::{no_delta, parcels};
 use larch_transfer::Shelf;
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::{Replica, Result};
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::{Link, Node, Nodes, Pick, Place, Result, Tree, Value};
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 /// A view of a session, which gives each entry that it has been told of once.
 pub struct Neighbours {

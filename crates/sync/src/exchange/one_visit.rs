@@ -18,7 +18,7 @@ use larch_records::limits::limits;
 use larch_store::Session;
 use larch_transfer::{Parcel, Shelf};
 use larch_tree::{Difference, Edit, Hash, Nodes, RangeOfEdits, Tree, Value};
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use super::Exchange;
 use super::neighbours::Neighbours;

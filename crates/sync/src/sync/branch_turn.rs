@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larch_core::replica::{Lock, Locked};
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::Result;
 use crate::sync::Node;

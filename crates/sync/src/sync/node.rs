@@ -10,9 +10,9 @@ use futures::future::{BoxFuture, join_all, pending};
 use larch_history::CommitId;
 use larch_store::Session;
 use larch_transfer::{Swarm, TreeServer};
-use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::exchange::Exchange;
 use crate::exchange::loans::{self, LentCommits};

@@ -4,7 +4,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 
 use larch_core::replica::KnownDepots;
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use super::support::*;
 use crate::{Edit, Replica, Role};

@@ -271,7 +271,7 @@ fn lost_depots_delay_a_first_dial_by_seconds_and_a_later_one_hardly_at_all() {
     let (_, second, van, _, _dir) = evening();
     simulate(async {
         let (node, sound) = (running(&van), running(&second));
-        let (opened, dials) = (parking_lot::Mutex::new(Vec::new()), AtomicUsize::new(0));
+        let (opened, dials) = (tracing_mutex::parkinglot::Mutex::new(Vec::new()), AtomicUsize::new(0));
         let mut linked = std::pin::pin!(node.keep_linked(4, async |number| {
             dials.fetch_add(1, Relaxed);
             if number < 3 {

@@ -1,13 +1,17 @@
 //! Small commits share their writes and their bytes, and a depot that is far behind leaves them with their senders.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
 use larch_core::replica::commits::Commits;
+use larch_core::replica::current;
 use larch_history::CommitId;
 use larch_records::work;
 use larch_store::Batch;
 
+use super::a_stream_is_only_a_head_start::link;
 use super::no_wait_lasts_for_ever::{running, simulate};
 use super::support::*;
 use super::work_finds_its_way_home::{holds_within, stay_linked};
@@ -130,6 +134,68 @@ fn held_commits_keep_no_other_crew_out() {
         assert!(holds_within(2, || holds_all(&fleet.depot, &early)).await);
         stay_linked(&idle(&other), &depot);
         assert!(holds_within(5, || holds_all(&fleet.depot, &late)).await);
+        Limits::REAL.simulate();
+    });
+}
+
+#[test]
+fn a_few_commits_wait_for_a_lull_and_a_full_tick_does_not() {
+    for (count, merged_at_once) in [(20, 0), (600, 600)] {
+        let fleet = Fleet::with_keys(100);
+        let van = fleet.van("van-1");
+        let commits = commit_each(&van, 0..count);
+        drop(fleet.served);
+        simulate(async {
+            stay_linked(&idle(&van), &idle(&fleet.depot));
+            assert!(holds_within(5, || holds_all(&fleet.depot, &commits)).await);
+        });
+        simulate(async {
+            let merged = || current(&fleet.depot.session().unwrap()).unwrap().mainline.ledger.len();
+            let before = merged();
+            running(&fleet.depot);
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            assert_eq!(merged() - before, merged_at_once);
+        });
+    }
+}
+
+#[test]
+fn a_command_that_merges_ends_although_commits_keep_coming() {
+    let Fleet { depot, served, dir: _dir } = Fleet::with_keys(100);
+    drop(served);
+    let steps = AtomicUsize::new(0);
+    let bring_one = || {
+        let (at, mut batch) = (steps.fetch_add(1, Relaxed), Batch::default());
+        Commits::share(&mut batch, commit_edit(&home(&depot), Edit::put(key(at), "surveyed")));
+        depot.session().unwrap().commit(batch).unwrap();
+    };
+    bring_one();
+    let meanwhile = |_| {
+        if steps.load(Relaxed) < 20 {
+            std::thread::scope(|scope| drop(scope.spawn(bring_one)));
+        }
+    };
+    depot.integrate_observed(Some(&meanwhile)).unwrap();
+    assert_eq!(text(&main_of(&depot), &key(0)).unwrap(), "surveyed");
+    assert!(steps.into_inner() < 20, "it went on for as long as they came");
+}
+
+#[test]
+fn commits_that_wait_for_a_missing_one_keep_no_other_crew_out() {
+    let fleet = Fleet::with_keys(100);
+    let [stuck, other] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    let (early, late) = (commit_each(&stuck, 0..11), commit_each(&other, 20..22));
+    drop(fleet.served);
+    simulate(async {
+        Limits { commits_to_merge: 10, ..Limits::REAL }.simulate();
+        let (depot, mut batch) = (idle(&fleet.depot), Batch::default());
+        let link = link(&idle(&stuck), &depot);
+        assert!(holds_within(2, || holds_all(&fleet.depot, &early)).await);
+        link.abort();
+        Commits::discard(&mut batch, early[0]);
+        fleet.depot.session().unwrap().commit(batch).unwrap();
+        stay_linked(&idle(&other), &depot);
+        assert!(holds_within(3, || holds_all(&fleet.depot, &late)).await);
         Limits::REAL.simulate();
     });
 }

@@ -65,7 +65,9 @@ impl LedgerSearch<'_> {
     /// The ledger, if mainline has all of it.
     pub fn covered(&self, root: Hash) -> Result<Option<Ledger>> {
         let Some(ledger) = self.here(root)? else { return Ok(None) };
-        Ok(current(self.session)?.mainline.ledger.covers(self.session, ledger)?.then_some(ledger))
+        let own = current(self.session)?.mainline.ledger;
+        Ok((own.is_known_to_include(self.session, ledger) || own.covers(self.session, ledger)?)
+            .then_some(ledger))
     }
 
     /// The first of a device's `trail` that mainline has all of, or else the empty ledger.

@@ -283,7 +283,9 @@ pub(super) fn ledgers_before(session: &Session, newest: Ledger) -> Result<Vec<Ha
 /// `None` if a replica may not move from one to the other.
 fn passage_between(session: &Session, old: Ledger, new: Ledger) -> Result<Option<Passage>> {
     // Unlike a whole comparison, these read no commit that is higher than all of the old.
-    if new.covers(session, old)? && old.first_gained_since(session, new)?.is_none() {
+    if new.is_known_to_include(session, old)
+        || new.covers(session, old)? && old.first_gained_since(session, new)?.is_none()
+    {
         return Ok(Some(Passage::default()));
     } else if !new.succeeds(session, old)? {
         return Ok(None);

@@ -10,7 +10,7 @@ use larch_history::imports::Notice;
 use larch_history::{CommitId, Ledger, Stint, Summary};
 use larch_store::Session;
 use larch_tree::{Coverage, Hash, KeyRange};
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::Result;
 use crate::tables::{ARRIVAL_LEDGERS, COMMITS, LEDGERS};

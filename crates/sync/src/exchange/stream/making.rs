@@ -9,8 +9,8 @@ use larch_records::limits::limits;
 use larch_store::Session;
 use larch_transfer::parcels::PartCutter;
 use larch_trust::Identity;
-use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tracing_mutex::parkinglot::Mutex;
 
 use super::{Stream, Voucher};
 use crate::Result;

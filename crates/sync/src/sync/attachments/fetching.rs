@@ -10,8 +10,8 @@ use futures::{StreamExt, stream};
 use larch_attachments::{Id, Reference};
 use larch_core::replica::attachments::{Arriving, Offered, require_match};
 use larch_trust::{PublicKey, Role};
-use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
+use tracing_mutex::parkinglot::Mutex;
 
 use super::Porter;
 use super::giving::AT_ONCE;

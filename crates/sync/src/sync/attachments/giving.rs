@@ -12,8 +12,8 @@ use itertools::Itertools;
 use larch_attachments::Id;
 use larch_core::replica::attachments::{Holding, Place, Source};
 use larch_records::encoding::digest;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tracing_mutex::parkinglot::Mutex;
 
 use super::message::{Call, MOST_HOPS, PAGE, Question, Standing, Verdict, Word};
 use super::{GIVING, Porter};

@@ -23,8 +23,8 @@ use std::time::Duration;
 
 use larch_attachments::Id;
 use larch_core::replica::attachments::Arriving;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use tracing_mutex::parkinglot::Mutex;
 
 pub use self::reading::FetchedAttachments;
 use self::window::Window;

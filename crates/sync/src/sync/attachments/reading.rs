@@ -8,8 +8,8 @@ use itertools::Itertools;
 use larch_attachments::{Reader, Reference};
 use larch_core::replica::KnownDepots;
 use larch_net::Link;
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tracing_mutex::parkinglot::Mutex;
 
 use super::fetching::{OnBytes, Sought};
 use super::giving::AT_ONCE;

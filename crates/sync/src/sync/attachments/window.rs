@@ -9,8 +9,8 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use larch_net::{BACKGROUND, Caller};
 use larch_transfer::parcels::PIECE;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::Result;
 use crate::sync::waiting::answers::cargo_from;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use larch_core::replica::steps::uploads::Upload;
 use larch_history::{CommitId, MainlineId};
-use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::exchange::offers::MOST_ASKED;
 use crate::exchange::packing::{Base, is_tiny, restored_from};

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use larch_history::CommitId;
 use larch_transfer::Parcel;
-use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout};
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::Result;
 use crate::sync::Node;

@@ -8,9 +8,9 @@ use larch_core::replica::coverage::SureSight;
 use larch_core::replica::room::Share;
 use larch_history::{CommitId, HeldCommit};
 use larch_store::{Batch, Session};
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::sync::Node;
 use crate::{Error, Replica, Result};

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use larch_history::{CommitId, HeldCommit};
 use larch_transfer::Parcel;
 use larch_trust::PublicKey;
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::Result;
 use crate::exchange::packing::{Base, is_worth_decoding_for_others};

@@ -7,9 +7,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use larch_core::replica::commits::{Admission, Gate};
 use larch_history::{Commit, CommitId, MainlineId};
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::sync::Node;
 use crate::sync::commits::runs::Fetched;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use larch_core::replica::coverage::make_up_for_footings;
 use larch_tree::Hash;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::Result;
 use crate::exchange::ledgers::Recipe;

@@ -75,7 +75,8 @@ impl Node {
             return std::future::pending().await;
         }
         let _turn = self.coders.turn_for_a_run(peer.is_depot()).await;
-        let (sought, sender) = (peer.state().sought.clone(), peer.told.lock().certificate.clone());
+        let sought = peer.state().sought.clone();
+        let sender = peer.told.lock().certificate.clone();
         let (is_between_depots, is_to_a_depot) =
             (matches!(self.tie_to(peer), Tie::DepotToDepot(_)), peer.is_depot());
         self.work(move |node| {

@@ -22,7 +22,9 @@ const MOST_INTENTS: usize = 256;
 #[derive(Default)]
 pub struct Course {
     /// The merges that it has begun, less some that it has published.
-    intents: Vec<Intent>,
+    intents: Vec<(u64, Intent)>,
+    /// Numbers them. A merge that is tried again has the count of commits of the one that failed, or a lower one.
+    declared: u64,
     /// How many commits the latest leaves, unless it has failed.
     pub intended: u64,
     /// When it last chose a merge, unless it has followed another depot since.
@@ -49,7 +51,7 @@ impl Depot {
         commits: &[HeldCommit],
         (stride, choice): (Stride, &Choice),
     ) -> Result<()> {
-        let mut intents = match choice {
+        let intents = match choice {
             Choice::Replayed(ticks) if retrace(session, mainline, commits, ticks)? => ticks.clone(),
             _ => {
                 // Write-offs make this differ from a plain sum.
@@ -65,9 +67,11 @@ impl Depot {
         };
         let (published, before) = (self.view().published_commits(), mainline.ledger.len());
         let mut course = self.state.course.lock();
-        course.intents.retain(|it| (published + 1..=before).contains(&it.commits_after));
+        course.intents.retain(|(_, it)| (published + 1..=before).contains(&it.commits_after));
         course.intended = intents.last().map_or(0, |it| it.commits_after);
-        course.intents.append(&mut intents);
+        let first = course.declared;
+        course.declared += intents.len() as u64;
+        course.intents.extend((first..).zip(intents));
         if matches!(choice, Choice::Own) {
             course.led_at = Some(Instant::now());
         }
@@ -80,13 +84,22 @@ impl Depot {
         Ok(())
     }
 
+    /// The other depots would otherwise take this one to be further on, and wait for its lead.
+    pub(super) fn give_up_intent(&self) {
+        if std::mem::take(&mut self.state.course.lock().intended) > 0 {
+            self.wake();
+        }
+    }
+
     pub(super) fn tell_course(&self, Telling { peer, view, told, news }: &mut Telling) {
         if peer.is_brief {
             return;
         }
         let course = self.state.course.lock();
-        news.intents = course.intents.iter().filter(|it| it.commits_after > told.intended).cloned().collect();
-        told.intended = course.intents.last().map_or(told.intended, |it| it.commits_after);
+        let untold = course.intents.iter().filter(|(number, _)| *number >= told.intents);
+        news.intents = untold.map(|(_, intent)| intent.clone()).collect();
+        told.intents = course.declared;
+        let intended = course.intended;
         drop(course);
         let source = self.source(view);
         let is_source = source.as_ref().is_some_and(|it| std::ptr::eq(&*it.depot, *peer));
@@ -94,6 +107,7 @@ impl Depot {
             ends: self.ends_to_come(view, source.as_ref()),
             wanted_end: is_source.then(|| self.wanted_end(view)).flatten().unwrap_or(0),
             lead: self.lead_to_tell(view, source),
+            intended,
         };
         if told.bearing != bearing {
             news.bearing = Some(bearing.clone());
@@ -113,8 +127,8 @@ impl Depot {
         }
         self.update_peer(depot, |state| {
             let steps = &mut state.steps;
-            if let Some(Bearing { lead, ends, wanted_end }) = bearing {
-                (steps.lead, steps.wanted_end) = (lead, wanted_end);
+            if let Some(Bearing { lead, ends, wanted_end, intended }) = bearing {
+                (steps.lead, steps.wanted_end, steps.intended) = (lead, wanted_end, intended);
                 steps.ends.extend(ends);
             }
             steps.ends.extend(head.map(|head| head.claim.commits));
@@ -122,7 +136,8 @@ impl Depot {
             for intent in intents {
                 let [from, to] = intent.ledgers;
                 self.recipes.hear(Recipe { from, commits: intent.commits.clone(), to });
-                steps.intended = intent.commits_after;
+                let failed = steps.intents.iter().position(|it| it.from == intent.from);
+                steps.intents.truncate(failed.unwrap_or(usize::MAX));
                 if intent.commits_after > view.commits {
                     state.wanted.add(intent.commits.iter().filter(|id| !view.inbox.contains_key(id)));
                     steps.intents.push_back(intent);
@@ -156,4 +171,53 @@ fn retrace(session: &Session, mainline: Mainline, commits: &[HeldCommit], ticks:
         }
     }
     Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use larch_core::replica::{current, inbox};
+
+    use super::*;
+    use crate::sync::Node;
+    use crate::sync::role::Acting;
+    use crate::tests::a_stream_is_only_a_head_start::{link, until};
+    use crate::tests::no_wait_lasts_for_ever::simulate;
+    use crate::tests::support::*;
+    use crate::{Edit, Replica, Role};
+
+    fn idle(replica: &Replica) -> Depot {
+        match Node::new(replica, Arc::new(drop)).unwrap().acting() {
+            Acting::Depot(depot) => depot,
+            Acting::Van(_) => panic!("it is no depot"),
+        }
+    }
+
+    #[test]
+    fn a_merge_that_failed_takes_nobodys_lead_and_its_next_try_is_told() {
+        let fleet = Fleet::with_keys(10);
+        let (other, van) = (fleet.join("depot-2", Role::Depot), fleet.van("van-1"));
+        drop(fleet.served);
+        for at in [1, 2] {
+            commit_edit(&home(&van), Edit::put(key(at), "surveyed"));
+        }
+        simulate(async {
+            let (first, second) = (idle(&fleet.depot), idle(&other));
+            link(&second, &first);
+            link(&Node::new(&van, Arc::new(drop)).unwrap(), &second);
+            until("the commits arrive", || second.view().inbox.len() == 2).await;
+            let session = other.session().unwrap();
+            let (mainline, ready) = (current(&session).unwrap().mainline, inbox(&session).unwrap().ready);
+            let heard =
+                || Vec::from_iter(first.depots()[0].state().steps.intents.iter().map(|it| it.commits.len()));
+            for tried in [2, 1] {
+                let replayed = (Stride::Tick, &Choice::Replayed(Vec::new()));
+                second.declare_intent(&session, mainline, &ready[..tried], replayed).unwrap();
+                until("the try is told", || !first.leads(&first.view()) && heard() == [tried]).await;
+                second.give_up_intent();
+                until("the lead returns", || first.leads(&first.view())).await;
+            }
+        });
+    }
 }

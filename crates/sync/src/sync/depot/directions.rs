@@ -10,9 +10,9 @@ use larch_core::replica::steps::stored::StoredSteps;
 use larch_core::replica::{current, retained};
 use larch_history::{CommitId, Ledger, MainlineId};
 use larch_store::Session;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::exchange::direct::{Base, budget_against, budget_worth_a_wait};
 use crate::exchange::no_delta::NoDelta;

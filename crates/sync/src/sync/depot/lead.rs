@@ -16,6 +16,7 @@ use larch_history::{CommitId, HeldCommit, Inbox, Mainline, integrate};
 use larch_store::Session;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::sync::commits::backpressure::Merging;
 use crate::sync::commits::coders::Way;
 use crate::sync::depot::Depot;
 use crate::sync::depot::cadence::TICK_EVERY;
@@ -34,6 +35,8 @@ const GATHER: Duration = Duration::from_millis(1000);
 /// Commits of fewer edits than this are merged in ticks, unless more edits wait than a tick should take.
 const SMALL_COMMIT: u64 = 1_000;
 pub const LARGEST_TICK: u64 = 100_000;
+/// More commits than this are worth a tick's fixed cost, so they wait for no others.
+const FULL_TICK: usize = 512;
 /// A step that more commits than this share does not wait for others, once they have stopped coming.
 const CROWD: usize = 8;
 /// Each further depot waits so much longer for the leader, so that one takes over and not all.
@@ -69,10 +72,13 @@ impl Starved {
 impl Depot {
     pub(in crate::sync) async fn lead_or_replay(&self) -> Result<()> {
         self.wait_for_other_depots().await;
-        let mut starved = Starved::default();
+        // A full inbox takes other depots' commits only while this depot waits, and not between one merge and the next.
+        let (mut starved, mut merging) = (Starved::default(), None);
         loop {
+            merging.take_if(|_| self.view().unheld().next().is_none());
             self.until(None, |view| view.unheld().next().map(drop)).await;
-            let turn = self.wait_for_turn(&mut starved).await;
+            let turn = self.wait_for_turn(&mut starved, &mut merging).await;
+            merging.get_or_insert_with(|| self.begin_merging());
             let view = self.view();
             if self.take_turn(turn, &view).await? == 0 {
                 // Everything in the inbox waits for something, so only a change is worth another try.
@@ -82,6 +88,7 @@ impl Depot {
                         && (now.history_to_come, &now.awaited_history)
                             == (view.history_to_come, &view.awaited_history)
                 };
+                merging = None;
                 self.until(None, |now| (!is_same(now)).then_some(())).await;
             }
         }
@@ -237,7 +244,7 @@ impl Depot {
         timeout_at(Instant::now() + LINKS_OPEN, waiting).await.ok();
     }
 
-    async fn wait_for_turn(&self, starved: &mut Starved) -> Turn {
+    async fn wait_for_turn(&self, starved: &mut Starved, merging: &mut Option<Merging<'_>>) -> Turn {
         let started = Instant::now();
         let (mut arrivals, mut last_arrival, mut last_busy) = (0, started, started);
         let (mut lead, mut patience, mut leader_due) = (0, Patience::new(Awaited::Step, started), started);
@@ -271,7 +278,8 @@ impl Depot {
             let place = source.map_or(0, |source| source.place);
             let due = match place {
                 0 if self.is_for_a_tick(&view) => {
-                    let due = (last_busy + LULL).min(started + TICK_EVERY);
+                    let is_full = view.unheld().nth(FULL_TICK).is_some();
+                    let due = if is_full { now } else { (last_busy + LULL).min(started + TICK_EVERY) };
                     if is_hurried && !is_fetching {
                         now
                     } else {
@@ -297,6 +305,7 @@ impl Depot {
             } else if due <= Instant::now() {
                 return if place == 0 { Turn::Lead } else { Turn::Alone };
             }
+            *merging = None;
             timeout_at(due.min(now + GATHER), changed).await.ok();
             let is_starved = furthest > view.commits && !self.coders.are_all_busy();
             if is_starved && starved.is_too_long_after(now.elapsed().min(GATHER), &view) {
@@ -336,7 +345,7 @@ impl Depot {
             }
         });
         if !matches!(advance, Ok(Advance::Merged(1..))) {
-            self.state.course.lock().intended = 0;
+            self.give_up_intent();
         }
         let merged = match advance? {
             Advance::Merged(commits) => commits,

@@ -33,7 +33,7 @@ use std::sync::atomic::AtomicBool;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use larch_history::CommitId;
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use self::cadence::Cadence;
 use self::course::Course;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use larch_core::replica::coverage::DeviceStanding;
 use larch_core::replica::{Tickets, current};
 use larch_history::CommitId;
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use super::Device;
 use super::message::{Ask, Call, Held};

@@ -217,6 +217,8 @@ tagged! {
         2 => ends: Vec<u64>,
         /// To the depot that the sender follows: it is waiting for a step that ends at this count, or soon after.
         3 => wanted_end: u64,
+        /// How many commits the sender's latest merge leaves, or 0 if that has failed.
+        4 => intended: u64,
     }
 }
 

@@ -7,9 +7,9 @@ use larch_core::replica::custody::{Hops, Mirrored};
 use larch_history::{CommitId, Mainline, MainlineId};
 use larch_net::{Caller, Traffic};
 use larch_trust::{Certificate, Refusal, Role};
-use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use tracing_mutex::parkinglot::{Mutex, MutexGuard};
 
 use crate::exchange::stream::Voucher;
 use crate::sync::commits::bases::HeldByPeer;
@@ -136,7 +136,8 @@ pub struct Told {
     pub unoffered: Unoffered,
     /// The inbox as it was last offered whole, with the sequence of that view.
     pub inbox: Option<(u64, Vec<CommitId>)>,
-    pub intended: u64,
+    /// How many of the depot's intents had been declared at the last telling.
+    pub intents: u64,
     pub bearing: Bearing,
     pub coming: Vec<Step>,
     pub last_voucher: Option<Voucher>,

@@ -13,9 +13,9 @@ use std::time::Duration;
 use larch_core::replica::current;
 use larch_history::{Ledger, Mainline};
 use larch_transfer::{Fetch, Parcel};
-use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::exchange::no_delta::{NoDelta, TreeComparisons};
 use crate::exchange::room::Room;

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use larch_core::replica::Underway;
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use self::carriers::Carriers;
 use self::follow::{Follower, Following};

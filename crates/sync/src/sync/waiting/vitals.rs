@@ -9,8 +9,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use larch_store::{Access, DiskFile};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::sync::Node;
 use crate::sync::link::pulse::BEAT;

@@ -15,9 +15,9 @@ use larch_history::{CommitId, Ledger, Mainline, Version};
 use larch_records::encoding::encode;
 use larch_store::{Batch, Session};
 use larch_tree::{Hash, KeyRange};
-use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
+use tracing_mutex::parkinglot::Mutex;
 
 use super::Host;
 use crate::exchange::packing::blocks_of;

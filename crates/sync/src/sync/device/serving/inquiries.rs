@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larch_tree::Hash;
-use parking_lot::Mutex;
 use tokio::time::Instant;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::Result;
 

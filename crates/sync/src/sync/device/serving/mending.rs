@@ -5,7 +5,7 @@ use larch_core::replica::current;
 use larch_history::{Ledger, Version, earlier_version};
 use larch_store::Session;
 use larch_tree::{Coverage, Hash, Tree};
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use super::Host;
 use crate::exchange::slices::Held;

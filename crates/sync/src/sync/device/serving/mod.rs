@@ -31,10 +31,10 @@ use larch_store::Session;
 use larch_transfer::{PIECES, Swarm, TREES, TreeServer};
 use larch_tree::Hash;
 use larch_trust::Refusal;
-use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
+use tracing_mutex::parkinglot::Mutex;
 
 use self::cutting::{Deltas, Place};
 use self::feeds::{FeedId, Feeds};

@@ -3,7 +3,7 @@
 use larch_history::{HeldCommit, Mainline};
 use larch_store::Session;
 use larch_tree::{Coverage, KeyRange};
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use super::feeds::Feeds;
 use super::outlook::EDITS_IN_A_DAY;

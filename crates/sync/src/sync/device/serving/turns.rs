@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larch_history::CommitId;
-use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
+use tracing_mutex::parkinglot::Mutex;
 
 #[derive(Default)]
 pub struct CommitLocks(Mutex<BTreeMap<CommitId, Arc<tokio::sync::Mutex<()>>>>);

@@ -121,12 +121,12 @@ impl Node {
                 listener.accept().await
             };
             let accepted = tokio::select! { biased;
-                () = turns.review(&listener) => continue,
+                () = turns.review(|| listener.callers_kept_waiting()) => continue,
                 next = next => next,
             };
             match accepted {
                 Ok(mut link) => {
-                    turns.add(link.caller.clone());
+                    let resumes = turns.add(link.caller.clone());
                     let (node, mut place) = (self.clone(), strangers.take(link.caller.peer_ip()));
                     conversations.spawn(async move {
                         let greeted = place.hold_for(node.greet(&mut link)).await?;
@@ -135,7 +135,9 @@ impl Node {
                             return None;
                         }
                         drop(place);
-                        Some(node.talk(&greeted.ok()?, link).await)
+                        let peer = greeted.ok()?;
+                        resumes.set(!peer.is_brief && !peer.is_depot());
+                        Some(node.talk(&peer, link).await)
                     });
                 }
                 Err(error) => {

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use larch_core::replica::SilentAddresses;
 use larch_net::{Dialler, Link};
 use larch_trust::SecretKey;
-use parking_lot::Mutex;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::sync::link::dialling::Alternatives;
 use crate::sync::link::peer::Peer;
