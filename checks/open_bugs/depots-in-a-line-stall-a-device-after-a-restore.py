@@ -2,14 +2,14 @@
 """V2970: three depots are linked in a line, and all are restored from before a device's mainline.
 
 The first depot never hears from the third that it lacks that mainline too, so the device's work waits with
-no limit. Right: the work merges, or `status` does not promise that it waits "up to ten minutes".
+no limit. Right: the work merges, as it does once every pair is linked.
 """
 
 import shutil
 import time
 
 from checks.open_bugs import lib
-from checks.open_bugs.lib import CONTROL, Server, end, must, run
+from checks.open_bugs.lib import CONTROL, NOT_SET_UP, Server, end, must, run
 
 DEPOTS = ("first", "second", "third")
 
@@ -32,16 +32,8 @@ must("first", "put", "lot-1", "orchard")
 founder = Server("first")
 for name in DEPOTS[1:]:
     founder.clone(name, ["--role", "depot"])
-must(
-    "device",
-    "clone",
-    founder.address,
-    "--invite",
-    "-",
-    "--only",
-    "lot-",
-    stdin=must("first", "invite", "device"),
-)
+invitation = must("first", "invite", "device")
+must("device", "clone", founder.address, "--invite", "-", "--only", "lot-", stdin=invitation)
 for name in DEPOTS[1:]:
     must(name, "sync", founder.address, "--except-local")
 stop_depots()
@@ -57,12 +49,12 @@ for name in DEPOTS:
     shutil.copytree(f"backup-{name}", name)
 
 address = serve_depots().address
-for _ in range(20):
-    run("device", "sync", address)
+deadline = time.monotonic() + 30
+while time.monotonic() < deadline:
+    synced = run("device", "sync", address)
     if run("first", "get", "lot-2").stdout == "pond":
         end(0, "the device's work merged")
     time.sleep(1)
-status = must("first", "status")
-if "up to ten minutes" in status:
-    end(1, "BUG: the device's work waits for the third depot, and `status` promises ten minutes")
-end(0 if "waits" in status else 99, status)
+if synced.returncode != 11:
+    end(NOT_SET_UP, f"the device's sync gave {synced.returncode}: {synced.stderr.strip()}")
+end(1, "BUG: the device's work is at the first depot, and has not merged after 30 s")
