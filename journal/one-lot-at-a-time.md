@@ -23,13 +23,24 @@ That failed when the record had been reverted, or the key was in conflict alread
 ## What a van is sure of
 
 At first a van gave an unknown record to the only lot that the lineage knew, and a deletion to the change that freed the key. With vans resolving, 5 of 600 stories then lost land or a deletion.
-Each guess was right for ordinary conflicts, and wrong for a lot that had been drawn, or deleted, under a number that a change also used. A van now has three proofs, and otherwise refuses:
+Each guess was right for ordinary conflicts, and wrong for a lot that had been drawn, or deleted, under a number that a change also used. A van now needs one of these proofs, and otherwise refuses:
 
-- The side has a value or an outline that a change records.
-- The conflict's base has, and every change that ended that lot is still a side. So the other sides had seen none of them.
+- The lineage has a note of the side's use. A late check-in writes one, and so does a ruling that leaves an absence in question.
+- The van holds the commits that wrote the side, and they show a change or the record that they replaced.
+- The side is a record, with a value or an outline that a change records.
+- The conflict's base is such a record, and every change that ended that lot is still a side. So the other sides had seen none of them.
 - An absent side has no more commits than the changes that freed the key.
 
-The price is that a van leaves more conflicts over lots with no outline to a depot. One guess stays for those: an unknown record against the change that freed its key counts as an edit of the old lot. Refusing that would refuse every edit against a split.
+The first two came later, in the place of three guesses that each lost a deletion: that an absence matches a change's by value, that an absence beside a fallen change is the ruling's own, and that a record with no outline is an edit of the lot whose key was freed.
+
+| Other ways to end those guesses | Why not |
+|---|---|
+| Refuse every lot that has a lineage | Crews could no longer settle rival splits |
+| Merging labels each side with its use | It changes the stored form of conflicts, and still leaves previews and old conflicts unlabelled |
+| The van asks its depot | `resolve` must work with no link |
+| Open the lineage whenever the van is unsure | The answer to that needs the same knowledge, so the questions never end |
+
+The price is that a van leaves to a depot the conflicts between other crews over lots with no outline.
 
 ## Taking a change back
 

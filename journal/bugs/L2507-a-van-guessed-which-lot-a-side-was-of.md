@@ -8,4 +8,6 @@
 
 **Fix.** A van [answers only where the values prove it](../one-lot-at-a-time.md#what-a-van-is-sure-of). Otherwise it refuses, or keeps the value as a side.
 
+That first left one guess: a record with no outline, against an absence, counted as an edit against the change that freed its key. It may be a new lot against a deletion, and keeping that deletion then left the deleted lot under its new number. A van now reads its own commit if that wrote the side, and otherwise refuses.
+
 **Test.** `crates/larchdb/tests/land/a_van_or_a_device_never_guesses_a_lot.rs`, and `python -m checks.land --vans-resolve`.

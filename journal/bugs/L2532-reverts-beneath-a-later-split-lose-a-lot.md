@@ -4,8 +4,9 @@
 
 **How it showed.** Two crews made the same renumbering. The office reverted one of them, and the other crew's first split, beneath its second. After two choices the lot was under no key.
 
-**Cause.** Not traced. The two renumberings have one id, so the lineage probably takes both for reverted.
+**Cause.** A revert notes its change as overruled, unless another crew has made it too. It looked for that crew's lineage, byte for byte, but the note of the reverted split had been added to that.
+So the lineage said that the lot was back under its old number, while the other crew's renumbering kept that number free. The next ruling believed the lineage, and deleted the new number too.
 
-**Fix.** Open.
+**Fix.** The records decide. If the withdrawal brings no value back to any key of the change, and a lineage still lists it, the change stands.
 
-**Test.** `checks/open_bugs/reverts-beneath-a-later-split-lose-a-lot.sh`, which is expected to fail.
+**Test.** `reverting_one_of_two_equal_changes_leaves_the_other_on_record`, in `crates/larchdb/tests/land/a_number_stands_for_one_lot_at_a_time.rs`, and the seed in `checks/tests/test_land_stories.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** The file's deletion of the parent agrees with the absent key, and so is no write.
 
-**Fix.** Open.
+**Fix.** The check-in notes the deletion in the lineage. The split's side then says "although somebody has deleted 14", and choosing it names the deletion that goes.
 
-**Test.** `checks/open_bugs/a-late-split-overrules-a-deletion-unasked.sh`, which is expected to fail.
+The first try put the record in conflict, as `supersede` does. That asked two questions where one is enough, since either answer to the first only opens the lineage.
+
+**Test.** `a_split_of_a_deleted_lot_shows_that_deletion`, in `crates/larchdb/tests/land/a_files_split_drops_no_edit.rs`, and the seed in `checks/tests/test_land_stories.py`.

@@ -108,7 +108,11 @@ impl BranchHead {
         if counts.writes_lineage {
             rules = rules.with(&Successions);
         }
-        if merges_fields || counts.writes_lineage || !Mark::all_targets(session, marks)?.is_empty() {
+        if merges_fields
+            || counts.writes_lineage
+            || !Mark::all_targets(session, marks)?.is_empty()
+            || settles_rival_creations(session, change)?
+        {
             rules = rules.with(&WholeLots);
         }
         if Mark::any(session, marks, |it| matches!(it, Mark::PutBack(_)))? {
@@ -255,6 +259,17 @@ fn reopens_a_record(nodes: &dyn Nodes, Change { before, after }: Change, marks: 
         let Difference { key, new: Some(entry), .. } = difference? else { continue };
         if matches!(Mark::of(nodes, marks, &key)?, Some(Mark::PutBack(_)))
             && after.conflict(nodes, &entry)?.values().flatten().any(|value| may_be_object(value))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn settles_rival_creations(nodes: &dyn Nodes, Change { before, after }: Change) -> Result<bool> {
+    for difference in before.conflicts.diff(nodes, after.conflicts, KeyRange::ALL) {
+        if let Difference { key, old: Some(entry), new: None } = difference?
+            && super::superseded::are_rival_creations(&key, &before.conflict(nodes, &entry)?)
         {
             return Ok(true);
         }

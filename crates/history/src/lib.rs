@@ -94,7 +94,7 @@ pub use rules::{Rule, SettledSides};
 pub use saves::Saves;
 pub use selection::{SavedWrite, Selected, Selection};
 pub use settle::{Sameness, may_be_object, with_edit};
-pub use sight::Sight;
+pub use sight::{Sight, start_of_id};
 pub use slice::{Slice, Whole, coverage_of, first_outside, key_not_held};
 pub use slim_joins::SlimJoins;
 pub use state::{Side, Sides, State};

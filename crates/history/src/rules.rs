@@ -162,6 +162,7 @@ impl Rule for MovedLand {
 ///
 /// - Such a write is of the whole record, and each edit that had not seen it is a side as its author wrote it.
 /// - If a write with lineage is withdrawn, each write that was made on it is a side too, against what the key has without them.
+/// - A conflict between new records stays open if a van resolves it, and an earlier release's change made one of them.
 ///
 /// Rule 16 still goes for outlines and deletions. But a withdrawal disputes only the edits that had seen its target, and
 /// none if it just removes a side.

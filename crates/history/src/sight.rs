@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use larch_store::Session;
 use larch_tree::Hash;
@@ -11,6 +12,7 @@ use parking_lot::RwLock;
 use super::index::Tiers;
 use super::lineage::Lineages;
 use super::rules::SoundRecords;
+use super::superseded::unlisted_children;
 use super::{CommitId, Footing, Forks, HeldCommit, Ledger, is_on_a_depot, tables};
 use crate::{Error, Result};
 
@@ -31,6 +33,7 @@ pub struct Sight<'a> {
     stand_ins: Answers<(Hash, CommitId), Vec<CommitId>>,
     forks: Answers<(), Arc<Forks>>,
     tiers: Answers<(), Arc<Tiers>>,
+    unlisted_children: Answers<CommitId, Arc<BTreeMap<Bytes, String>>>,
 }
 
 /// A ledger that is further behind than this is searched for the commits that are written off, and not compared.
@@ -80,6 +83,7 @@ impl<'a> Sight<'a> {
             stand_ins,
             forks,
             tiers: Answers::new([]),
+            unlisted_children: Answers::new([]),
         }
     }
 
@@ -104,6 +108,18 @@ impl<'a> Sight<'a> {
     /// The commit, with the ledger that it counts as having seen.
     pub fn find(&self, id: CommitId) -> Result<Option<Arc<HeldCommit>>> {
         self.on_its_footing(id)?.map_or_else(|| self.as_stored(id), |held| Ok(Some(held)))
+    }
+
+    /// The commit's [`unlisted_children`].
+    pub(crate) fn unlisted_children(&self, id: CommitId) -> Result<Arc<BTreeMap<Bytes, String>>> {
+        self.unlisted_children
+            .get_or(id, || unlisted_children(self.session, &*self.commit(id)?).map(Arc::new))
+    }
+
+    /// The stored commit with that [short id](CommitId::short).
+    pub fn find_short(&self, short_id: &str) -> Result<Option<HeldCommit>> {
+        let Some(start) = start_of_id(short_id) else { return Ok(None) };
+        tables::COMMITS.starting_with(self.session, &start).map_ok(|(_, held)| held).next().transpose()
     }
 
     /// [`find`](Sight::find), for a pass over more commits than should be remembered.
@@ -246,4 +262,10 @@ impl<'a> Sight<'a> {
         latest.reverse();
         Ok(latest)
     }
+}
+
+/// The first bytes of the id that has this [short form](CommitId::short).
+pub fn start_of_id(short_id: &str) -> Option<Vec<u8>> {
+    let (height, digits) = short_id.split_once('-')?;
+    Some([&height.parse::<u32>().ok()?.to_be_bytes()[..], &hex::decode(digits).ok()?].concat())
 }

@@ -14,7 +14,7 @@ use larch_store::Session;
 use larch_tree::KeyRange;
 
 use super::origins::{Origin, Origins};
-use super::overtaken::{Changes, FileEdit, Meeting, changes_in};
+use super::overtaken::{Changes, FileEdit, Meeting, are_changes_disputed, changes_in};
 use super::past::{Past, Writer};
 use super::rows::Row;
 use super::selection::digest_of_sides;
@@ -541,11 +541,13 @@ impl Judge<'_> {
     }
 
     fn changes_of(&self, key: &[u8], origin: &Origin) -> Result<Changes> {
-        let key = lineage_key(&String::from_utf8_lossy(key));
+        let lot = String::from_utf8_lossy(key);
+        let key = lineage_key(&lot);
         let shown = origin.shown.as_ref().filter(|shown| shown.covers_key(&key));
         Ok(Changes {
             shown: shown.map(|it| it.get(self.session, &key)).transpose()?.map(|it| changes_in(it.as_ref())),
             now: changes_in(self.version.contents.get(self.session, &key)?.as_ref()),
+            are_disputed: are_changes_disputed(self.session, self.version, &lot)?,
         })
     }
 

@@ -5,7 +5,9 @@
 
 use bytes::Bytes;
 use larch_formats::fit::{Merged, Place, merge};
+use larch_history::Version;
 use larch_history::superseded::{Lineage, is_same_land, lineage_key};
+use larch_tree::Nodes;
 
 use crate::replica::Effect;
 use crate::{Result, Snapshot, State};
@@ -26,6 +28,8 @@ pub struct Changes {
     /// When the file showed it, if that is known.
     pub shown: Option<Vec<String>>,
     pub now: Vec<String>,
+    /// Whether its lineage is in conflict, so that `now` is only one side.
+    pub are_disputed: bool,
 }
 
 impl Changes {
@@ -66,6 +70,10 @@ pub fn changes_of(version: &Snapshot, key: &str) -> Result<Vec<String>> {
     Ok(changes_in(version.version().contents.get(version.nodes(), &key)?.as_ref()))
 }
 
+pub fn are_changes_disputed(nodes: &dyn Nodes, version: Version, key: &str) -> Result<bool> {
+    Ok(version.conflicts.get_unloaded(nodes, &lineage_key(key))?.is_some())
+}
+
 impl FileEdit<'_> {
     /// `state` is the key's on the branch. Few edits need its `changes`.
     pub fn meet(&self, state: &State, changes: impl Fn() -> Result<Changes>) -> Result<Meeting> {
@@ -76,7 +84,7 @@ impl FileEdit<'_> {
             && edited.is_none()
             && state.is_conflict()
             && state.holds(&None)
-            && changes()?.differ()
+            && changes().map(|it| it.differ() || it.are_disputed)?
         {
             return Err(crate::Error::Invalid(
                 "the file deletes a lot that has been split, joined or renumbered since, and is in conflict; resolve \

@@ -317,7 +317,7 @@ impl<'a> Case<'a> {
 
     /// The key's state. `is_buried` tells the acts that are known to be replaced, whatever their values.
     pub fn settle(&self, is_buried: impl Fn(CommitId) -> bool) -> Result<Verdict> {
-        self.settle_without(&BTreeMap::new(), &is_buried)
+        Ok(whole_lots::with_half_resolutions(self, self.settle_without(&BTreeMap::new(), &is_buried)?))
     }
 
     /// The same, if those [strays](whole_lots::strays) were withdrawn too.
@@ -337,7 +337,9 @@ impl<'a> Case<'a> {
             !covers.contains(&true) && is_left(claim) && act.is_some_and(is_a_write)
         });
         let cells = cells.collect::<Result<Vec<_>>>()?;
-        if !self.acts.iter().any(|act| act.lot.starts_a_use || act.lot.takes_a_use_back) {
+        let has_to_do_with_lots =
+            |lot: LotRole| lot.starts_a_use || lot.takes_a_use_back || lot.adds_an_absence;
+        if !self.acts.iter().any(|act| has_to_do_with_lots(act.lot)) {
             return sides::verdict(self, &judge, cells, respellings.collect());
         }
         let latest = cells.iter().flatten().copied().collect();

@@ -214,6 +214,9 @@ impl<'a> Judge<'a> {
                 let displays = showing.get(&case.claims[claim].parts[field]).into_iter().flatten().rev();
                 let rivals = displays.map(|display| &active[display]).chain([&of_format_1]);
                 for &later in rivals.flat_map(|all: &Vec<usize>| all.iter().rev()) {
+                    if case.acts[later].keeps_whole(&case.claims[claim].side.value) {
+                        continue;
+                    }
                     if case.saw(later, act)? {
                         let (was_shown, stood) =
                             (self.was_shown(later, claim, field), !self.is_void(act, field, Some(later))?);
@@ -244,7 +247,10 @@ impl<'a> Judge<'a> {
         let is_showing = |claim: &usize| {
             let Claim { side, parts, .. } = &case.claims[*claim];
             let mut rivals = showing.get(&parts[field]).into_iter().flatten().flat_map(|it| &active[it]);
-            rivals.any(|&act| act >= case.matched_whole || case.acts[act].old.holds(&side.value))
+            rivals.any(|&act| {
+                (act >= case.matched_whole || case.acts[act].old.holds(&side.value))
+                    && !case.acts[act].keeps_whole(&side.value)
+            })
         };
         replaced.extend(case.claims_of(None).filter(is_showing));
         Ok(replaced)

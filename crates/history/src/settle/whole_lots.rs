@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use itertools::Itertools;
 
 use super::replacing::{Judge, targets_of};
@@ -17,12 +18,23 @@ pub struct LotRole {
     pub has_lineage: bool,
     /// Under rule 18, it gives the key another lot, or none.
     pub starts_a_use: bool,
+    /// Under rule 18, its change frees the key but had met other work, as when it was picked or checked in late.
+    pub adds_an_absence: bool,
+    /// Under rule 18, a van meant it to settle a conflict that only a depot can.
+    pub is_half_a_resolution: bool,
     /// Under rule 18, it withdraws a write that has lineage.
     pub takes_a_use_back: bool,
     /// It does so for a reviewer, so the lot was never in mainline.
     pub rejects: bool,
     /// What it withdraws is a lineage.
     pub is_of_lineage: bool,
+}
+
+impl Act {
+    /// Whether it is a ruling that leaves `side` in the conflict. A side that it takes out may have some of the same fields.
+    pub(super) fn keeps_whole(&self, side: &Option<Bytes>) -> bool {
+        self.lot.keeps_lots_whole && self.lot.has_lineage && self.adds_sides() && self.new.holds(side)
+    }
 }
 
 /// The *strays*: standing writes that were made on a lot which has since been taken back. Each comes with the act that
@@ -90,6 +102,17 @@ pub fn with_strays(
     Ok(Verdict { state, writers, has_nameless_side })
 }
 
+/// Names on every side the resolutions that have left the conflict open. That tells vans to leave it to a depot.
+pub fn with_half_resolutions(case: &Case, verdict: Verdict) -> Verdict {
+    let ids =
+        case.acts.iter().filter(|act| act.lot.is_half_a_resolution).map(|act| act.id.short()).collect_vec();
+    if ids.is_empty() {
+        return verdict;
+    }
+    let named = |side: Side| Side { commits: [side.commits, ids.clone()].concat(), ..side };
+    Verdict { state: State::from_sides(verdict.state.sides(None).into_iter().map(named)), ..verdict }
+}
+
 /// If some of the `latest` claims edit a lot that has lost its key, every side is a record as its author wrote it.
 pub fn unmixed(
     case: &Case,
@@ -134,7 +157,10 @@ pub fn disputed_deletion(case: &Case, judge: &Judge, latest: &BTreeSet<usize>) -
     let acts = BTreeSet::from_iter(latest.iter().filter_map(|&claim| case.claims[claim].act));
     let deletions =
         acts.iter().filter(|&&it| case.acts[it].is_a_deletion() && !case.acts[it].lot.has_lineage);
-    let movers = case.acts.iter().positions(|act| act.lot.starts_a_use && act.lot.has_lineage);
+    let movers = case
+        .acts
+        .iter()
+        .positions(|Act { lot, .. }| lot.starts_a_use && lot.has_lineage || lot.adds_an_absence);
     let mut sides = Vec::new();
     for (&deleter, mover) in deletions.cartesian_product(movers.filter(|&it| judge.stands(it))) {
         if !case.saw(deleter, mover)?

@@ -1,14 +1,15 @@
-//! Which [`Use`] of its key a value is of, as far as a van is sure. It lacks other crews' commits, and has only the values
-//! that the changes record. Any other value may be of a lot that somebody drew, or that had lost its number.
+//! Which [`Use`] of its key a value is of, as far as a van is sure. It has its own commits, and the values that the changes
+//! record. Any other value may be of a lot that somebody drew, or that had lost its number. An absence looks the same for
+//! every lot, so it is never matched by value.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
 
 use super::family::Family;
 use super::uses::sides_like;
-use super::{Use, is_same_land, outline_of};
+use super::{Use, is_same_land};
 use crate::State;
 use crate::settle::is_a_disputed_deletion;
 
@@ -19,6 +20,16 @@ pub struct ByValues<'a> {
     pub state: &'a State,
     /// The state of the key's lineage.
     pub lineage: &'a State,
+    /// The sides whose every commit the van holds.
+    pub writes: BTreeMap<Option<Bytes>, Vec<Write>>,
+}
+
+/// How a commit gave the key a value.
+pub enum Write {
+    /// Along with a lineage that ends in this use.
+    InAChange(Use),
+    /// In the place of this record.
+    Over(Bytes),
 }
 
 impl ByValues<'_> {
@@ -26,6 +37,7 @@ impl ByValues<'_> {
         let of_side = |side: &Option<Bytes>| match self.family.late_use(self.key, side) {
             Some(late) => [late].into(),
             None if self.family.at(self.key).next().is_none() => [None].into(),
+            None if let Some(uses) = self.by_its_writers(side) => uses,
             None if side.is_some() => self.of_a_record(side),
             None => self.of_an_absence(),
         };
@@ -35,6 +47,15 @@ impl ByValues<'_> {
         } else {
             each.into_iter().flatten().collect()
         }
+    }
+
+    fn by_its_writers(&self, side: &Option<Bytes>) -> Option<BTreeSet<Use>> {
+        let of_write = |write: &Write| match write {
+            Write::InAChange(made) => Some([made.clone()].into()),
+            Write::Over(record) => Some(self.matching(&Some(record.clone()))).filter(|it| !it.is_empty()),
+        };
+        let each: Vec<_> = self.writes.get(side)?.iter().map(of_write).collect::<Option<_>>()?;
+        Some(each.into_iter().flatten().collect())
     }
 
     /// The uses in which the key is known to have had that value, or else that outline.
@@ -69,10 +90,8 @@ impl ByValues<'_> {
         match self.matching(record) {
             uses if !uses.is_empty() || !self.state.is_conflict() || self.may_be_over_a_withdrawal() => uses,
             _ if self.state.values().all(|side| is_same_land(side, record)) => [self.now()].into(),
-            // With another outline, it may have been drawn under the freed key, and the absent side be a deletion.
-            _ if outline_of(record).is_some() && self.state.holds(&None) && self.is_freed() => {
-                BTreeSet::new()
-            }
+            // It may have been drawn under the freed key, and the absent side be a deletion.
+            _ if self.state.holds(&None) && self.is_freed() => BTreeSet::new(),
             _ => self.of_an_edit(),
         }
     }
@@ -89,11 +108,10 @@ impl ByValues<'_> {
     /// A deletion looks just like a change that frees the key, so only the rest of the conflict can tell them apart.
     fn of_an_absence(&self) -> BTreeSet<Use> {
         let (ByValues { family, key, .. }, of_base) = (self, self.of_the_base());
-        let State::Conflict(sides) = self.state else { return self.matching(&None) };
+        let State::Conflict(sides) = self.state else { return BTreeSet::new() };
         let is_last = |made: &Use| !family.enders(key, made).any(|it| family.stands(it));
         let freeing = family.at(key).filter(|it| family.stands(it) && it.after(key).is_none());
         let freed = BTreeSet::from_iter(freeing.map(|it| Some(it.id.clone())).filter(is_last));
-        let is_of_a_fallen_change = |found: &Use| family.maker(found).is_some_and(|it| !family.stands(it));
         let with_land =
             family.known_values(key).into_iter().filter_map(|(found, known)| known.map(|_| found));
         let now = BTreeSet::from([self.now()]);
@@ -109,9 +127,6 @@ impl ByValues<'_> {
             let is_one_lot =
                 of_base.len() == 1 && sides[1..].iter().all(|it| self.matching(&it.value) == of_base);
             if is_one_lot { &freed | &of_base } else { BTreeSet::new() }
-        } else if of_base.iter().all(is_of_a_fallen_change) && !self.lineage.is_conflict() {
-            // A ruling has set it against the record. Unless the key is due to be free, it is somebody's deletion.
-            &self.matching(&None) & &now
         } else if freed.is_empty() {
             self.of_an_edit()
         } else if sides[1..].iter().any(|side| self.of_a_record(&side.value).is_empty()) {

@@ -1,20 +1,26 @@
 //! What rules [12](Successions), [16](MovedLand) and [18](WholeLots) make of the writes to a parent and to its lineage.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use itertools::Itertools;
+use larch_tree::Nodes;
+use larch_trust::Role;
 
 use super::{Lineage, is_a_feature, lineage_key, parent_of};
 use crate::reader::KeyReader;
 use crate::rules::{MovedLand, Successions, WholeLots};
 use crate::saves::CarriesSaves;
 use crate::settle::{Act, Kind, LandMove, LotRole};
-use crate::{CommitId, HeldCommit, Mark, Purpose, Result, Sight, State, Stint, Version};
+use crate::{CommitId, HeldCommit, Mark, Purpose, Result, Sight, State, Stint, Update, Version};
 
 /// A write that may lose or double land, depending on the key's other writes.
 #[derive(Clone, Copy)]
 pub enum Risk {
     /// Larch 0.2 resolves a lineage, and cannot take the other splits back.
     HalfResolved,
+    /// A van chooses between new records. It cannot see whether an earlier release's split made one of them.
+    DropsAPiece,
     /// A ruling brings a parent back. A van cannot see whether somebody had deleted it too.
     GivesBack,
 }
@@ -23,6 +29,13 @@ impl Risk {
     pub fn of(sight: &Sight, held: &HeldCommit, key: &[u8], [old, new]: [&State; 2]) -> Result<Option<Risk>> {
         let rules = &held.commit.rules;
         Ok(match (old, new) {
+            (State::Conflict(_), State::Settled(_))
+                if rules.has::<WholeLots>()
+                    && held.commit.certificate.role() == Role::Van
+                    && are_rival_creations(key, old) =>
+            {
+                changed_lineage(sight, held, key)?.is_none().then_some(Risk::DropsAPiece)
+            }
             (State::Conflict(_), State::Settled(_)) => {
                 (parent_of(key).is_some() && !rules.has::<Stint>()).then_some(Risk::HalfResolved)
             }
@@ -40,8 +53,9 @@ impl Risk {
 
     /// Whether any write of the commit can have one.
     pub fn is_possible_in(held: &HeldCommit) -> bool {
-        held.commit.rules.has::<Successions>()
-            || !(held.commit.rules.has::<Stint>() || held.change.is_plain())
+        let rules = &held.commit.rules;
+        rules.has::<Successions>()
+            || !held.change.is_plain() && (rules.has::<WholeLots>() || !rules.has::<Stint>())
     }
 
     /// What `act` counts as, given all the key's `writers`.
@@ -59,12 +73,56 @@ impl Risk {
                 }
                 Ok(act)
             }
+            Risk::DropsAPiece => {
+                let mut is_a_piece = false;
+                for &id in &seen {
+                    // A bulk load is too large to search in a merge.
+                    is_a_piece |= !sight.commit(id)?.commit.bulk
+                        && sight.unlisted_children(id)?.contains_key(reader.key)
+                        && is_in_dispute(sight, id, &act.old, &seen)?;
+                }
+                let lot = LotRole { is_half_a_resolution: true, ..act.lot };
+                let is_a_side = act.old.holds(&act.new.value().cloned());
+                Ok(match is_a_side {
+                    _ if !is_a_piece => act,
+                    true => Act { lot, ..Act::new(&*sight.commit(act.id)?, None, None) },
+                    false => Act { lot, kind: Kind::Join, is_by_field: false, ..act },
+                })
+            }
             Risk::GivesBack if was_also_deleted(sight, reader.key, &seen)? => {
                 Ok(Act { kind: Kind::Join, ..act })
             }
             Risk::GivesBack => Ok(act),
         }
     }
+}
+
+/// Whether `state` is a conflict between records, under a key that was free.
+pub fn are_rival_creations(key: &[u8], state: &State) -> bool {
+    let mut records = state.values().filter(|it| it.is_some());
+    let has_rivals = records.next().is_some() && records.next().is_some();
+    has_rivals && state.base() == Some(None) && parent_of(key).is_none()
+}
+
+/// Whether some side of `state` was written without a sight of `commit`. Its `writers` are among those given.
+fn is_in_dispute(sight: &Sight, commit: CommitId, state: &State, writers: &[CommitId]) -> Result<bool> {
+    let named = state.sides(None).into_iter().flat_map(|side| side.commits).collect_vec();
+    let others = writers.iter().filter(|&&id| id != commit && named.contains(&id.short()));
+    others.map(|&id| sight.saw(id, commit)).process_results(|mut all| all.contains(&false))
+}
+
+/// Larch 0.4 and 0.3 gave a child no lineage. For such a commit, these are its changes' children, each with a parent.
+pub fn unlisted_children(nodes: &dyn Nodes, held: &HeldCommit) -> Result<BTreeMap<Bytes, String>> {
+    let mut parents = BTreeMap::new();
+    let is_old = may_write_lineage(held) && !held.commit.rules.has::<WholeLots>();
+    for update in held.change.updates(nodes).take_while(|_| is_old) {
+        let Update { key, new, .. } = update?;
+        let Some(parent) = parent_of(&key) else { continue };
+        let changes = new.values().flat_map(|side| Lineage::read(side.as_ref()).changes);
+        parents
+            .extend(changes.flat_map(|it| it.into.0.into_keys()).map(|child| (child.into(), parent.into())));
+    }
+    Ok(parents)
 }
 
 /// What `act`, which `held` does to `key`, does with that key's land.
@@ -114,6 +172,11 @@ pub fn lot_role(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Resu
         role.starts_a_use = act.is_plain()
             && !is_of_lineage
             && (has_lineage || act.cuts_fields && creates_a_feature(sight, held, key, act)?);
+        role.adds_an_absence = has_lineage
+            && !is_of_lineage
+            && act.adds_sides()
+            && act.new.holds(&None)
+            && !act.old.holds(&None);
     } else if let Ok(key) = str::from_utf8(key) {
         let mark = || Mark::of(sight.session, held.marks, &lineage_key(key));
         role.takes_a_use_back = is_of_lineage || mark()?.is_some_and(|it| !it.targets().is_empty());
@@ -123,19 +186,23 @@ pub fn lot_role(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Resu
 }
 
 /// Larch 0.3 wrote lineage with no rule to say so.
-pub(super) fn may_write_lineage(held: &HeldCommit) -> bool {
+fn may_write_lineage(held: &HeldCommit) -> bool {
     held.commit.rules.has::<Successions>() || !held.commit.rules.has::<CarriesSaves>()
 }
 
-/// Whether `act` freed the key by a change whose rival in `version` has freed it too. The two deletions agree, so only the
-/// lineage shows a van that withdrawing one brings nothing back.
+/// Whether `act` freed the key by a change whose rival in `version` has freed it too, or has taken back the change that made
+/// its lot. The two absences agree, so only the lineage shows a van that withdrawing one brings nothing back.
 pub fn is_also_freed_by_a_rival(sight: &Sight, version: Version, key: &[u8], act: &Act) -> Result<bool> {
     let (Ok(key), true) = (str::from_utf8(key), act.is_a_deletion() && act.lot.has_lineage) else {
         return Ok(false);
     };
     let State::Conflict(sides) = version.state(sight.session, &lineage_key(key))? else { return Ok(false) };
+    let found = sight.commit(act.id)?.change.before.state(sight.session, &lineage_key(key))?;
+    let is_absent = version.state(sight.session, key.as_bytes())? == State::Settled(None);
+    let maker = Lineage::read(found.value()).last_id().filter(|_| is_absent).cloned();
     let frees_it = |lineage: Lineage| {
         lineage.changes.last().is_some_and(|it| Some(&it.id) == lineage.last_id() && it.after(key).is_none())
+            || maker.as_ref().is_some_and(|id| !lineage.ids().contains(id))
     };
     let mut rivals = sides.iter().filter(|side| !side.commits.contains(&act.id.short()));
     Ok(rivals.any(|side| frees_it(Lineage::read(side.value.as_ref()))))

@@ -20,7 +20,9 @@ pub use larch_formats::LINEAGE_SUFFIX;
 use larch_formats::feature::{Record, is_same_geometry};
 use larch_records::encoding::digest;
 use larch_tree::{Coverage, Nodes};
-pub use merging::{Risk, is_also_freed_by_a_rival, land_move, lot_role};
+pub use merging::{
+    Risk, are_rival_creations, is_also_freed_by_a_rival, land_move, lot_role, unlisted_children,
+};
 pub use ruling::Ruling;
 use serde::{Deserialize, Serialize};
 pub use survey::Land;
@@ -244,8 +246,8 @@ pub struct Lineage {
     /// split, and so conflicts with a split by somebody who has not heard.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     related: BTreeSet<String>,
-    /// While the record is in conflict: the sides that a file wrote for another use of the key, by their digests. No
-    /// commit shows what such a file had seen.
+    /// While the record or its lineage is in conflict: the values that are for another use of the key, by their digests.
+    /// No commit shows what a late file had seen, and no value shows a van which lot was deleted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     late_sides: BTreeMap<String, Use>,
     /// Counts the rulings that changed the record, and nothing else here. They too must conflict with what they had not
@@ -317,7 +319,7 @@ impl Lineage {
         (!is_empty).then(|| self.to_bytes())
     }
 
-    /// Notes that a file has written `side` for that use of the key.
+    /// Notes that `side` was written for that use of the key.
     pub fn with_late_side(mut self, side: &Option<Bytes>, used: Use) -> Lineage {
         self.late_sides.insert(name_of_side(side), used);
         self

@@ -104,13 +104,14 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         let uses =
             uses.iter().max_set_by_key(|it| (is_an_edit(it), !is_an_edit(it) && now.as_ref() == Some(it)));
         if uses.is_empty() {
-            return Err(Error::Invalid(format!(
-                "{key:?} has stood for different lots, and only a depot can tell which of them that side is of; \
-                 resolve it on a depot"
-            )));
+            return Err(needs_a_depot(key));
         }
         let mut lineage = self.state(&lineage_key(key))?;
         let settled = now.filter(|_| !lineage.is_conflict());
+        if uses.iter().all(|found| settled.as_ref() == Some(found)) && self.uses.hides_a_deletion(key)? {
+            self.dropped
+                .insert(format!("the deletion of {key}, which came before its number was used again"));
+        }
         for found in uses.into_iter().filter(|found| settled.as_ref() != Some(found)) {
             if found.is_some() && family.maker(found).is_none() {
                 chosen.as_ref().map_or(Ok(()), |_| Err(cannot_stand(key)))?;
@@ -131,6 +132,8 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             let side = family.lineage_to(key, found);
             let last = |side: &Lineage| family.known(key, side.last_id());
             if !family.sides(key).iter().any(|other| last(other) == last(&side)) {
+                // Once it is settled, nothing else tells a van that the absence is that lot's deletion.
+                let side = if chosen.is_none() { side.with_late_side(chosen, found.clone()) } else { side };
                 lineage = lineage.joined(&side.value(), self.author);
                 self.writes.insert(lineage_key(key), lineage.clone());
             }
@@ -220,6 +223,9 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             if uses.contains(now) || due.contains(side) {
                 own.push(side.clone());
                 loses_a_deletion |= is_an_edit && side.is_none() && !uses.is_empty();
+            } else if side.is_none() && uses.is_empty() {
+                // As a side it would pass for somebody's deletion, which it may not be.
+                return Err(needs_a_depot(key));
             } else if is_an_edit {
                 strays.push(side.clone());
             }
@@ -246,10 +252,14 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
                 return Ok(());
             }
             self.dropped.extend(decision.drops_an_edit_of(key).then(|| format!("an edit of {key}")));
-            self.dropped.extend(loses_a_deletion.then(|| format!("the deletion of {key}")));
         }
+        self.dropped.extend(loses_a_deletion.then(|| format!("the deletion of {key}")));
         for value in &own {
-            self.placed.insert((key.to_owned(), value.clone()), [now.clone()].into());
+            let placed = self.placed.entry((key.to_owned(), value.clone())).or_insert([now.clone()].into());
+            // An absence that a van cannot place may still be somebody's deletion.
+            if value.is_some() || !placed.is_empty() {
+                *placed = [now.clone()].into();
+            }
         }
         let sides = [own, strays].concat();
         let joined = sides.iter().fold(state.clone(), |state, side| state.joined(side, self.author));
@@ -259,6 +269,14 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             self.writes.insert(key.to_owned().into(), left);
         }
         Ok(())
+    }
+
+    /// What a van that resolves the record could not tell. If the absence is also somebody's deletion, it stands for that.
+    fn use_of_an_absence(&self, decision: &Decision, key: &str, side: &Option<Bytes>) -> Option<Use> {
+        let uses = self.placed.get(&(key.to_owned(), None)).filter(|_| side.is_none())?;
+        let now = decision.after.use_now(key)?;
+        let deletions = uses.iter().filter(|it| **it != now && !decision.accounts_for(key, it, side));
+        deletions.at_most_one().ok()?.cloned().or_else(|| (!uses.is_empty()).then_some(now))
     }
 
     fn settle_lineage(&mut self, decision: &Decision, key: &str, has_new_record: bool) -> Result<()> {
@@ -272,10 +290,8 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         lineage.reverted = reverted.cloned().collect();
         let record = self.state(key.as_bytes())?;
         for side in record.values().filter(|_| record.is_conflict() || !is_decided) {
-            lineage = family
-                .late_use(key, side)
-                .into_iter()
-                .fold(lineage, |it, late| it.with_late_side(side, late));
+            let used = family.late_use(key, side).or_else(|| self.use_of_an_absence(decision, key, side));
+            lineage = used.into_iter().fold(lineage, |it, used| it.with_late_side(side, used));
         }
         let state = match sides {
             [only] if is_decided => {
@@ -368,6 +384,13 @@ impl Decision<'_> {
                 || family.enders(key, &found).any(|it| family.stands(it) && it.before(key) != had)
         })
     }
+}
+
+fn needs_a_depot(key: &str) -> Error {
+    Error::Invalid(format!(
+        "{key:?} has stood for different lots, and only a depot can tell which of them that side is of; resolve it on a \
+         depot"
+    ))
 }
 
 fn cannot_stand(key: &str) -> Error {

@@ -3,22 +3,22 @@
 //! A depot has every commit, so it looks up the lineage that the value's writer had seen. A van has only the values that
 //! the changes record, and may be unable to tell.
 
-use std::cell::{OnceCell, RefCell};
-use std::collections::btree_map::Entry;
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::by_values::ByValues;
+use super::by_values::{ByValues, Write};
 use super::family::Family;
-use super::merging::{creates_a_feature, may_write_lineage, was_also_deleted};
-use super::{Lineage, Succession, Use, is_a_feature, is_same_land, lineage_key, parent_of};
+use super::merging::{creates_a_feature, was_also_deleted};
+use super::{Lineage, Succession, Use, is_a_feature, is_same_land, lineage_key};
 use crate::past::{self, Past};
 use crate::reader::KeyReader;
-use crate::rules::WholeLots;
 use crate::settle::{Act, Kind};
-use crate::{BranchHead, CommitId, HeldCommit, Result, Sight, State, Update, Writers, is_on_a_depot};
+use crate::{
+    BranchHead, CommitId, HeldCommit, Mark, Result, Side, Sight, State, Update, Writers, is_on_a_depot,
+};
 
 /// Answers for one branch.
 pub struct Uses<'a> {
@@ -27,8 +27,6 @@ pub struct Uses<'a> {
     is_on_a_depot: bool,
     /// The pending commits, and on a depot the merged ones. Few saves need them.
     commits: OnceCell<(Writers, Option<Past>)>,
-    /// For commits of Larch 0.4 or before, a parent of each child.
-    old_parents: RefCell<BTreeMap<CommitId, BTreeMap<String, String>>>,
 }
 
 /// One key's history.
@@ -49,8 +47,7 @@ impl<'a> Uses<'a> {
         head: &'a BranchHead,
     ) -> Result<Self> {
         let sight = Sight::new(session, fresh).within(head.mainline.ledger);
-        let (commits, old_parents) = Default::default();
-        Ok(Uses { sight, head, is_on_a_depot: is_on_a_depot(session)?, commits, old_parents })
+        Ok(Uses { sight, head, is_on_a_depot: is_on_a_depot(session)?, commits: OnceCell::new() })
     }
 
     /// That of `key`, in the version that `state` reads.
@@ -67,26 +64,9 @@ impl<'a> Uses<'a> {
             return Ok(found);
         }
         for id in self.writers(&[key.to_owned().into()])?.into_iter().flatten() {
-            let mut known = self.old_parents.borrow_mut();
-            let parents = match known.entry(id) {
-                Entry::Occupied(parents) => parents.into_mut(),
-                Entry::Vacant(place) => place.insert(self.old_parents_in(&*self.sight.commit(id)?)?),
-            };
-            found.extend(parents.get(key).cloned());
+            found.extend(self.sight.unlisted_children(id)?.get(key.as_bytes()).cloned());
         }
         Ok(found)
-    }
-
-    fn old_parents_in(&self, held: &HeldCommit) -> Result<BTreeMap<String, String>> {
-        let (rules, mut parents) = (&held.commit.rules, BTreeMap::new());
-        let is_old = may_write_lineage(held) && !rules.has::<WholeLots>();
-        for update in held.change.updates(self.sight.session).take_while(|_| is_old) {
-            let Update { key, new, .. } = update?;
-            let Some(parent) = parent_of(&key) else { continue };
-            let changes = new.values().flat_map(|side| Lineage::read(side.as_ref()).changes);
-            parents.extend(changes.flat_map(|it| it.into.0.into_keys()).map(|child| (child, parent.into())));
-        }
-        Ok(parents)
     }
 
     fn writers(&self, sorted_keys: &[Bytes]) -> Result<Vec<BTreeSet<CommitId>>> {
@@ -163,10 +143,35 @@ impl<'a> Uses<'a> {
             }
             _ if self.needs_a_depot(key)? => return Ok(BTreeSet::new()),
             (_, lineage) => {
-                return Ok(ByValues { family, key, state: &state, lineage: &lineage }.uses_of(value));
+                let mut writes = BTreeMap::new();
+                for side in state.sides(None).into_iter().filter(|side| !side.commits.is_empty()) {
+                    let each = side.commits.iter().map(|commit| self.write_of(commit, key, &side));
+                    writes.extend(each.collect::<Result<Option<_>>>()?.map(|all| (side.value, all)));
+                }
+                return Ok(ByValues { family, key, state: &state, lineage: &lineage, writes }.uses_of(value));
             }
         };
         Ok(found.into_iter().map(|it| with_unlisted_maker(family, key, it, value)).collect())
+    }
+
+    /// `None` unless this replica holds the commit, and that simply saved the side.
+    fn write_of(&self, commit: &str, key: &str, side: &Side) -> Result<Option<Write>> {
+        let (nodes, lineage) = (self.sight.session, lineage_key(key));
+        let Some(HeldCommit { change, marks, .. }) = self.sight.find_short(commit)? else { return Ok(None) };
+        let updates: Vec<_> = change.updates_of(nodes, &[key.to_owned().into(), lineage])?.try_collect()?;
+        let is_marked = Mark::of(nodes, marks, key.as_bytes())?.is_some();
+        let [Some(Update { old: State::Settled(old), new: State::Settled(new), .. }), lineage] = &updates[..]
+        else {
+            return Ok(None);
+        };
+        Ok(match lineage.as_ref().map(|it| &it.new) {
+            _ if is_marked || *new != side.value => None,
+            None => old.clone().map(Write::Over),
+            Some(State::Settled(made)) => {
+                Some(Write::InAChange(Lineage::read(made.as_ref()).last_id().cloned()))
+            }
+            Some(State::Conflict(_)) => None,
+        })
     }
 
     fn trail(&'a self, family: &'a Family, key: &'a str) -> Result<Trail<'a>> {
@@ -214,6 +219,31 @@ impl<'a> Uses<'a> {
         let key = Bytes::from(parent.to_owned());
         let writers = self.writers(std::slice::from_ref(&key))?.into_iter().flatten().collect_vec();
         was_also_deleted(&self.sight, &key, &writers)
+    }
+
+    /// Whether a crew deleted the key's lot and drew another there, unaware of a change of the first. No side of their
+    /// conflict shows that deletion.
+    pub(super) fn hides_a_deletion(&self, key: &str) -> Result<bool> {
+        let acts = if self.is_on_a_depot { self.acts(&key.to_owned().into())? } else { Vec::new() };
+        let named = self.state(key.as_bytes())?.sides(None).into_iter().filter(|it| it.value.is_some());
+        let named = named.flat_map(|side| side.commits).collect_vec();
+        let standing = acts.iter().filter(|act| !acts.iter().any(|it| it.targets.contains(&act.id)));
+        let (changes, others): (Vec<_>, Vec<_>) = standing
+            .filter(|act| act.is_plain() && act.old.value().is_some())
+            .partition(|act| act.lot.has_lineage);
+        let writers = acts.iter().filter(|act| named.contains(&act.id.short()));
+        for (act, writer) in others.into_iter().cartesian_product(writers) {
+            let deletes = act.is_a_deletion()
+                || creates_a_feature(&self.sight, &*self.sight.commit(act.id)?, key.as_bytes(), act)?;
+            if deletes && (act.id == writer.id || self.sight.saw(writer.id, act.id)?) {
+                for change in &changes {
+                    if !self.sight.saw(writer.id, change.id)? && !self.sight.saw(change.id, act.id)? {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// What the key had before the last commit whose change of it was reverted. That may have edited it first.

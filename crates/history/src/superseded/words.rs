@@ -17,6 +17,10 @@ impl Lineage {
             None => format!("{parent} stays as it is"),
             Some(_) => self.ids().filter_map(told).join("; then "),
         };
+        let standing = match self.late_use(&None).filter(|used| used.as_ref() != self.last_id()) {
+            Some(_) => format!("{standing}, although somebody has deleted {parent}"),
+            None => standing,
+        };
         match &self.overruled[..] {
             [] => standing,
             all => format!("{standing} (overruled: {})", all.iter().map(Succession::in_words).join("; ")),

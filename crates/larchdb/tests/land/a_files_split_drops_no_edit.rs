@@ -2,8 +2,9 @@
 #![allow(clippy::unwrap_used)]
 
 use larchdb::files::Extent;
+use larchdb::{Choice, KeyRange};
 
-use super::wrong_land_is_always_a_conflict::{keep, map, open, road, supersede};
+use super::wrong_land_is_always_a_conflict::{keep, map, open, road, sell, supersede};
 use crate::files::a_working_copy_saves_just_its_edits::Work;
 use crate::support::*;
 
@@ -48,4 +49,43 @@ fn a_piece_does_not_rest_on_a_change_that_disputes_its_number() {
     assert!(
         sides.len() == 2 && sides.iter().flatten().all(|it| !String::from_utf8_lossy(it).contains("follows"))
     );
+}
+
+#[test]
+fn a_split_of_a_deleted_lot_shows_that_deletion() {
+    let (_dir, depot, main, _) = road();
+    let work = Work::of(&depot, &Extent::default());
+    main.delete("7").unwrap();
+    work.divide(&["7"], &[("20", 0..4), ("21", 4..8)]).checkin();
+    depot.integrate().unwrap();
+    let conflict = main.snapshot().unwrap().conflicts(KeyRange::ALL).next().unwrap().unwrap();
+    let words = conflict.sides[1].in_words(&conflict.key).unwrap();
+    assert_eq!(words, "7 was split into 20 and 21, although somebody has deleted 7");
+    let (_, _, notes) = main.resolve_and_tell(&KeyRange::ALL.into(), &Choice::Side(1)).unwrap();
+    assert_eq!(notes, ["this also drops the deletion of 7"]);
+}
+
+#[test]
+fn a_split_that_met_a_sale_still_conflicts_with_a_later_deletion() {
+    let (_dir, depot, main, _) = road();
+    let work = Work::of(&depot, &Extent::default());
+    sell(&main, "7", "Wen");
+    main.commit("").unwrap();
+    let other = depot.create_branch("deleting", "main").unwrap();
+    other.delete("7").unwrap();
+    work.divide(&["7"], &[("20", 0..4), ("21", 4..8)]).checkin();
+    main.merge("deleting").unwrap();
+    depot.integrate().unwrap();
+    assert_eq!(open(&main), ["7"]);
+}
+
+#[test]
+fn a_deletion_of_a_disputed_piece_does_not_pass_for_the_rival_change() {
+    let (_dir, depot, main, other) = road();
+    supersede(&other, &["7"], &[("70", 0..8)]);
+    let work = Work::of(&depot, &Extent::default());
+    work.divide(&["7"], &[("20", 0..4), ("7", 4..8)]).checkin();
+    main.merge("other").unwrap();
+    let refusal = work.erase("7").try_checkin(Default::default()).err().unwrap().to_string();
+    assert!(refusal.contains("resolve that first"), "{refusal}");
 }

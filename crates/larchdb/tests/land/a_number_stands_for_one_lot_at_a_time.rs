@@ -500,3 +500,49 @@ fn an_equal_split_does_not_hide_the_deletion_of_a_piece() {
         });
     }
 }
+
+#[test]
+fn reverting_one_of_two_equal_changes_leaves_the_other_on_record() {
+    both_ways(|depot, main, other| {
+        supersede(main, &["7"], &[("70", 0..8)]);
+        commit(main);
+        supersede(main, &["70"], &[("7", 0..4), ("70", 4..8)]);
+        main.revert(&commit(main)).unwrap();
+        supersede(other, &["7"], &[("70", 0..8)]);
+        let twin = commit(other);
+        merge(depot, other);
+        main.revert(&twin).unwrap();
+        depot.integrate().unwrap();
+        assert_eq!(map(main), "70=0..8 8=8..16 9=16..24");
+        assert_eq!(main.snapshot().unwrap().land().unwrap(), Default::default());
+    });
+}
+
+#[test]
+fn keeping_a_split_names_the_deletion_that_a_new_lot_hides() {
+    both_ways(|depot, main, other| {
+        supersede(main, &["7"], HALVES);
+        other.delete("7").unwrap();
+        commit(other);
+        other.put("7", parcel("7", &(30..34))).unwrap();
+        merge(depot, other);
+        let (_, _, notes) = main.resolve_and_tell(&KeyRange::ALL.into(), &Choice::Side(0)).unwrap();
+        assert_eq!(notes, ["this also drops the deletion of 7, which came before its number was used again"]);
+    });
+}
+
+#[test]
+fn a_late_deletion_does_not_pass_for_the_choice_of_a_renumbering() {
+    both_ways(|depot, main, other| {
+        sell(main, "7", "Wen");
+        depot.integrate().unwrap();
+        let deleting = depot.create_branch("deleting", "main").unwrap();
+        deleting.delete("7").unwrap();
+        supersede(other, &["7"], &[("70", 0..8)]);
+        merge(depot, other);
+        keep(main, "7", "");
+        depot.integrate().unwrap();
+        merge(depot, &deleting);
+        assert_eq!(open(main), ["7"]);
+    });
+}

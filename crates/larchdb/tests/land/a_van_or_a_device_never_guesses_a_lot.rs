@@ -1,7 +1,7 @@
 //! Only a depot knows what each crew had seen. Any other replica resolves what it is sure of, and leaves the rest.
 #![allow(clippy::unwrap_used)]
 
-use larchdb::{Access, Choice, Coverage, Error, KeyRange, Replica};
+use larchdb::{Access, Choice, Coverage, Edit, Error, KeyRange, Replica};
 
 use super::wrong_land_is_always_a_conflict::{keep, map, open, parcel, resolve, sell, supersede};
 use crate::devices::a_device_holds_only_its_ranges::device;
@@ -120,4 +120,74 @@ fn a_sale_of_a_deleted_lot_does_not_pass_for_the_piece_that_took_its_number() {
     fleet.sync(&van);
     let refusal = home(&van).resolve(KeyRange::ALL, &Choice::Author("van-1".into())).unwrap_err().to_string();
     assert!(refusal.contains("resolve it on a depot"), "{refusal}");
+}
+
+#[test]
+fn a_piece_whose_deletion_a_van_has_kept_stays_deleted() {
+    let fleet = fleet_with("7");
+    supersede(&home(&fleet.depot), &["7"], &[("14", 0..2), ("15", 2..8)]);
+    let [van, other] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    home(&van).delete("15").unwrap();
+    supersede(&home(&other), &["15"], &[("20", 2..5), ("15", 5..8)]);
+    sync(&fleet, &[&van, &other, &van]);
+    keep(&home(&van), "15", "");
+    keep(&home(&van), "15*", "\"changes\":[]");
+    fleet.sync(&van);
+    assert_eq!(map(&home(&fleet.depot)), "14=0..2");
+}
+
+/// Lots 7 and 70 have no outlines. Returns the van whose `work` had not heard of the renumbering, and another.
+fn beside_a_renumbering(work: Option<&str>, later: Option<&str>) -> (Fleet, [Replica; 2]) {
+    let fleet = Fleet::with_keys(0);
+    let main = home(&fleet.depot);
+    main.put("7", "orchard").unwrap();
+    let vans = ["van-1", "van-2"].map(|name| fleet.van(name));
+    home(&vans[0]).save([Edit { key: "7".into(), value: work.map(|it| it.to_owned().into()) }]).unwrap();
+    main.supersede(["7"], [("70", "orchard")]).unwrap();
+    later.inspect(|value| _ = main.put("7", value).unwrap());
+    sync(&fleet, &[&vans[0], &vans[1]]);
+    (fleet, vans)
+}
+
+#[test]
+fn a_van_tells_its_own_deletion_or_edit_from_a_renumbering_and_leaves_those_of_others() {
+    for (work, later, side) in [(None, Some("pond"), 0), (Some("meadow"), None, 1)] {
+        let (_fleet, [van, other]) = beside_a_renumbering(work, later);
+        resolve(&home(&van), "7", side).unwrap();
+        assert_eq!(open(&home(&van)), ["7*"]);
+        let refusal = resolve(&home(&other), "7", side).unwrap_err().to_string();
+        assert!(refusal.contains("resolve it on a depot"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_ruling_tells_vans_whose_absence_it_has_left_as_a_side() {
+    let fleet = fleet_with("7");
+    let (main, [van, other]) = (home(&fleet.depot), ["van-1", "van-2"].map(|name| fleet.van(name)));
+    supersede(&home(&van), &["7"], &[("20", 0..8)]);
+    home(&van).delete("20").unwrap();
+    home(&other).put("20", parcel("20", &(30..34))).unwrap();
+    supersede(&home(&other), &["7"], &[("30", 0..8)]);
+    sync(&fleet, &[&van, &other]);
+    keep(&main, "7*", "\"30\"");
+    fleet.sync(&other);
+    keep(&home(&other), "20", "");
+    assert_eq!(open(&home(&other)), ["20*"]);
+}
+
+#[test]
+fn reverting_the_join_of_a_reverted_piece_does_not_show_that_piece() {
+    let fleet = fleet_with("7");
+    let main = home(&fleet.depot);
+    main.put("8", parcel("8", &(8..16))).unwrap();
+    main.commit("").unwrap();
+    supersede(&main, &["7"], &[("7", 0..4), ("20", 4..8)]);
+    let split = main.commit("").unwrap().unwrap();
+    let van = fleet.van("van-1");
+    supersede(&home(&van), &["20", "8"], &[("8", 4..16)]);
+    let join = home(&van).commit("").unwrap().unwrap();
+    main.revert(&split.short()).unwrap();
+    fleet.sync(&van);
+    home(&van).revert(&join.short()).unwrap();
+    assert_eq!(map(&home(&van)), "7=0..8 8=8..16");
 }

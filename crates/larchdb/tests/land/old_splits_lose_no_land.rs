@@ -4,9 +4,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use larchdb::{Branch, Environment, LINEAGE_SUFFIX, Replica};
+use larchdb::{Branch, Environment, LINEAGE_SUFFIX, Replica, Role};
 
-use super::wrong_land_is_always_a_conflict::{keep, map, open, sell, supersede};
+use super::wrong_land_is_always_a_conflict::{keep, map, open, resolve, sell, supersede};
 use crate::review::a_decision_takes_back_just_what_was_meant::{held, reject_saves};
 use crate::support::unmoved::Unmoved::SamePlace;
 use crate::support::*;
@@ -87,6 +87,22 @@ fn choosing_between_pieces_with_one_number_takes_the_other_split_back() {
         depot.integrate().unwrap();
         assert!(map(&main).contains(&format!("..24 {due} f=")), "{}", map(&main));
     }
+}
+
+#[test]
+fn a_van_cannot_make_that_choice_and_is_told_so_once_a_depot_has_seen_it() {
+    let (dir, depot, main) = thaw();
+    let served = serve(&depot, &[]);
+    let (invitation, folder) = (depot.invite("office", Role::Van).unwrap(), dir.path().join("office"));
+    let van = Replica::clone_from(&served.address, folder, &invitation, Default::default()).unwrap();
+    keep(&home(&van), "21", "[24,0]");
+    van.sync(&served.address).unwrap();
+    assert_eq!(open(&home(&van)), ["21"]);
+    let refusal = resolve(&home(&van), "21", 0).unwrap_err().to_string();
+    assert!(refusal.contains("resolve it on a depot"), "{refusal}");
+    keep(&main, "21", "[24,0]");
+    depot.integrate().unwrap();
+    assert!(map(&main).contains("21=24..28 22=28..32 e=32..40"), "{}", map(&main));
 }
 
 #[test]

@@ -179,6 +179,7 @@ impl Plan<'_> {
             let value = Stashed::read(self.writes.get(key.as_bytes()).map_or(edited, |(value, _)| value))?;
             into.0.extend(value.map(|value| (key.clone(), value)));
         }
+        let mut deleted = BTreeSet::new();
         for Edit { key, base, lineage: seen, .. } in parents {
             let planned = self.writes.get(key.as_bytes());
             let Some(base) = &Stashed::read(base)? else { continue };
@@ -186,7 +187,10 @@ impl Plan<'_> {
             let replaces = matches!(planned, Some((_, Effect::Replaces)));
             let stored = Lineage::read_whole(state.value())?;
             let lineage = Lineage::as_seen(key, (base, seen.as_deref()), |key| version.state(key))?;
-            let is_current = lineage.ids().eq(stored.ids()) && parent.value().is_some();
+            let is_unchanged = lineage.ids().eq(stored.ids());
+            let is_current = is_unchanged && parent.value().is_some();
+            deleted
+                .extend((is_unchanged && planned.is_none() && parent == State::Settled(None)).then_some(key));
             let effect = match is_current {
                 _ if state.is_conflict() => Effect::Joins(None),
                 false => Effect::Joins(Some(lineage.value())),
@@ -214,7 +218,10 @@ impl Plan<'_> {
         let folded = family.folded(&from, &into);
         let change = Succession::new(from, into, |key| Ok(lineages[key].0.clone()))?.with_folded(folded);
         for (key, (lineage, effect)) in lineages {
-            self.write(lineage_key(&key), lineage.then(&key, &change).value(), effect)?;
+            let (used, lineage) = (lineage.last_id().cloned(), lineage.then(&key, &change));
+            // Somebody meant this parent's land to go, so their deletion only seems to agree with the file's.
+            let lineage = if deleted.contains(&key) { lineage.with_late_side(&None, used) } else { lineage };
+            self.write(lineage_key(&key), lineage.value(), effect)?;
         }
         Ok(())
     }

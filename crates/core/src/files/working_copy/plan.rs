@@ -10,7 +10,7 @@ use super::families::{Family, families};
 use super::missing_work::MissingWork;
 use super::receipts::Copies;
 use super::{CheckedIn, as_shown};
-use crate::files::overtaken::{Changes, FileEdit, Meeting, changes_of};
+use crate::files::overtaken::{Changes, FileEdit, Meeting, are_changes_disputed, changes_of};
 use crate::files::rows::Keys;
 use crate::replica::Effect;
 use crate::{Error, Result, Snapshot, State};
@@ -206,8 +206,11 @@ impl<'a> Plan<'a> {
             is_whole: edit.takes_over_key || edit.is_redrawn || is_whole,
             may_be_repeat: is_doubted || is_chosen || is_in_a_family,
         };
-        let changes =
-            || Ok(Changes { shown: edit.lineage.clone(), now: changes_of(&self.report.saved, &edit.key)? });
+        let changes = || {
+            let saved = &self.report.saved;
+            let are_disputed = are_changes_disputed(saved.nodes(), saved.version(), &edit.key)?;
+            Ok(Changes { shown: edit.lineage.clone(), now: changes_of(saved, &edit.key)?, are_disputed })
+        };
         let Meeting { value, clashes, effect } = own.meet(&state, changes)?;
         // A value that the branch shows may be only a guess, so it is saved even so.
         if state.holds(&value)

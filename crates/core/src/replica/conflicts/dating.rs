@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
-use larch_history::HeldCommit;
+use larch_history::{HeldCommit, start_of_id};
 use larch_store::Session;
 use parking_lot::Mutex;
 
@@ -68,10 +68,7 @@ impl Dating {
 }
 
 fn look_up(session: &Session, short_id: &str) -> Result<Option<(CommitId, SaveTimes)>> {
-    let start = short_id.split_once('-').and_then(|(height, digits)| {
-        Some([&height.parse::<u32>().ok()?.to_be_bytes()[..], &hex::decode(digits).ok()?].concat())
-    });
-    let Some(start) = start else { return Ok(None) };
+    let Some(start) = start_of_id(short_id) else { return Ok(None) };
     let times = |summary: &Summary| SaveTimes { first: summary.first_saved(), last: summary.time };
     let merged =
         current(session)?.mainline.ledger.commits(session, &start).map_ok(|(id, it)| (id, times(&it)));

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_history::superseded::{Lineage, Succession, is_same_land, lineage_key, parent_of};
-use larch_history::{Change, CommitId, HeldCommit, Mark, State, Update, Withdrawal};
+use larch_history::{Change, CommitId, HeldCommit, Mark, State, Update, Version, Withdrawal};
 use larch_store::Session;
 use larch_tree::{Difference, KeyRange, Tree};
 
@@ -19,8 +19,8 @@ use crate::{Error, Result};
 #[derive(Default)]
 pub struct Withdrawn {
     changes: BTreeMap<String, Succession>,
-    /// The lineages that the reverted commits wrote.
-    written: BTreeSet<Bytes>,
+    /// The branch before the revert.
+    found: Version,
 }
 
 fn sides(state: &State) -> Result<Vec<Lineage>> {
@@ -35,7 +35,7 @@ fn moved_on(key: &str, how: &str) -> Error {
 /// where a lineage has moved on, since land would be lost or doubled.
 pub fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<Withdrawn> {
     let (session, working) = (&edit.session, edit.head.working);
-    let (mut withdrawn, mut left) = (Withdrawn::default(), Vec::new());
+    let (mut withdrawn, mut left) = (Withdrawn { found: working, ..Withdrawn::default() }, Vec::new());
     for entry in marks.range(session, KeyRange::ALL) {
         let (key, _) = entry?;
         let (mut last, mut rules) = (None, false);
@@ -48,7 +48,6 @@ pub fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<
             let is_new = |it: &&Succession| !found.iter().flat_map(Lineage::ids).contains(&it.id);
             let made = written.iter().flat_map(|side| &side.changes).filter(is_new);
             withdrawn.changes.extend(made.map(|it| (it.id.clone(), it.clone())));
-            withdrawn.written.extend(new.values().flatten().cloned());
             let extends = |side: &Lineage| side.ids().count() > found[0].ids().count();
             rules |= old.is_conflict() || !written.iter().any(extends);
             last = Some((new, written));
@@ -186,15 +185,19 @@ pub fn record_revert(edit: &mut HeadEdit, withdrawn: &Withdrawn) -> Result<()> {
     for change in withdrawn.changes.values() {
         let keys = change.keys().map(|name| (name, lineage_key(name)));
         let keys = keys.filter(|(_, key)| key.len() <= crate::MAX_KEY).collect_vec();
-        let mut is_upheld = false;
-        for (_, key) in &keys {
+        let (mut is_listed, mut gives_back) = (false, false);
+        for (name, key) in &keys {
             bounds.require_key(key)?;
-            let stored = version.state(&edit.session, key)?;
-            // Another crew has made the very same change.
-            is_upheld |= stored.values().flatten().any(|side| {
-                withdrawn.written.contains(side) && Lineage::read(Some(side)).ids().contains(&change.id)
-            });
+            is_listed |= sides(&version.state(&edit.session, key)?)?
+                .iter()
+                .flat_map(Lineage::ids)
+                .contains(&change.id);
+            let [found, left] = [withdrawn.found, version].map(|it| it.state(&edit.session, name.as_bytes()));
+            let (found, made) = (found?, change.after(name));
+            gives_back |= left?.values().any(|value| *value != made && !found.holds(value));
         }
+        // If the withdrawal has brought nothing back, another crew has made the very same change.
+        let is_upheld = is_listed && !gives_back;
         for (name, key) in keys.into_iter().filter(|_| !is_upheld) {
             let state = states.remove(&key).map_or_else(|| version.state(&edit.session, &key), Ok)?;
             let (all, author) = (sides(&state)?, edit.replica.name());
