@@ -6,8 +6,9 @@ use std::thread::{self, ThreadId};
 use parking_lot::Mutex;
 
 use crate::directory::Directory;
+use crate::processes::LOCKABLE;
 use crate::usage::segment_sizes;
-use crate::{Access, DiskFile, Error, Lock, Options, Result, Store};
+use crate::{Access, ByteLocks, DiskFile, Error, Lock, Options, Result, Store};
 
 pub(crate) const RESERVE: &str = "reserve";
 /// A page of shared memory.
@@ -44,10 +45,12 @@ impl Store {
         let reserve = &self.core.log.reserve;
         let file = reserve.directory.open(RESERVE, Access::Create)?;
         let mut loans = reserve.loans.lock();
+        let shown = reserve.byte_locks()?;
+        shown.try_lock(file.size()?, Lock::Shared)?;
         let released = Released::down_to(file, reserve.least() / 4)?;
         let loan = Loan { thread, bytes: released.size };
         loans.push(loan);
-        Ok(BorrowedRoom { loans: reserve.loans.clone(), loan, released: Some(released) })
+        Ok(BorrowedRoom { loans: reserve.loans.clone(), loan, released: Some(released), _shown: shown })
     }
 }
 
@@ -57,6 +60,7 @@ pub struct BorrowedRoom {
     loans: Arc<Mutex<Vec<Loan>>>,
     loan: Loan,
     released: Option<Released>,
+    _shown: Box<dyn ByteLocks>,
 }
 
 impl BorrowedRoom {
@@ -91,7 +95,12 @@ impl Reserve {
             return if is_lent_here { Ok(()) } else { self.require_free(needed) };
         }
         let file = self.directory.open(RESERVE, Access::Create)?;
-        let (least, most) = (self.least(), self.most());
+        let (least, most, others) = (self.least(), self.most(), self.byte_locks()?);
+        if others.is_held_by_another(0..LOCKABLE)? {
+            let spare = self.directory.disk.free_bytes(&self.directory.root)?.saturating_sub(added.into());
+            let is_borrowed = others.is_held_by_another(spare.min(LOCKABLE)..LOCKABLE)?;
+            return if is_borrowed { Err(Error::Full) } else { Ok(()) };
+        }
         let size = file.size()?;
         // In a small store, one segment may hold all the garbage and all the data.
         let is_small = size < least + u64::from(self.options.log_bytes / 2);
@@ -105,6 +114,11 @@ impl Reserve {
             file.allocate(wanted)?;
         }
         Ok(())
+    }
+
+    /// A borrower shows other processes how much it has, by a lock on the byte at that offset.
+    fn byte_locks(&self) -> Result<Box<dyn ByteLocks>> {
+        Ok(self.directory.disk.locks(&self.directory.path(RESERVE), Access::Read)?)
     }
 
     fn require_free(&self, bytes: u64) -> Result<()> {

@@ -13,7 +13,7 @@ use crate::{Access, ByteLocks, DiskFile, Error, FileId, Lock, MemoryDisk, Result
 
 pub(crate) const LOCK_FILE: &str = "run/store.lock";
 /// Locked bytes lie below this.
-pub(super) const LOCKABLE: u64 = 1 << 62;
+pub(crate) const LOCKABLE: u64 = 1 << 62;
 
 pub(crate) struct LockFile {
     pub locks: Box<dyn ByteLocks>,

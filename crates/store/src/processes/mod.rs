@@ -7,7 +7,7 @@ mod shared;
 
 pub use lock::Guard;
 pub(crate) use lock::{FairLock, NamedLocks, PlainLock};
-pub(crate) use lock_file::{LOCK_FILE, LockFile};
+pub(crate) use lock_file::{LOCK_FILE, LOCKABLE, LockFile};
 pub(crate) use pins::{Pin, Pinned, Pins};
 pub(crate) use shared::{Shared, Word};
 

@@ -138,3 +138,21 @@ fn saves_go_on_beside_a_collection_as_soon_as_room_comes_back() {
     assert_eq!(outcomes.get(), Some(&[false, true]));
     assert_eq!(load(&collector, "head").unwrap(), entries(0..4000, 21));
 }
+
+#[test]
+fn room_that_one_process_has_borrowed_is_of_no_use_to_another() {
+    let disk = MemoryDisk::new();
+    let store = Store::create(Arc::new(disk.clone()), Path::new(DIR)).unwrap();
+    (0..12).for_each(|n| _ = save(&store, &format!("tag/{n}"), &entries(0..6000, n)).unwrap());
+    let other = Store::open(Arc::new(disk.clone()), Path::new(DIR)).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let saves = |store: &Store, first| {
+        (first..first + 100).take_while(|n| save(store, "head", &entries(0..600, *n)).is_ok()).count()
+    };
+    saves(&other, 100);
+    let _room = store.borrow_reserve().unwrap();
+    assert_eq!(saves(&other, 200), 0);
+    assert!(saves(&store, 300) > 1);
+    disk.set_capacity(None);
+    assert_eq!(saves(&other, 400), 100);
+}
