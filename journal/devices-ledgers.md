@@ -7,7 +7,7 @@ Independent tests showed that this needed no lost disk. Replacing a depot by the
 
 ## Options
 
-Only the last two were built. The sizes are worked out, and not measured.
+At first only the last two were built. The sizes are worked out, and not measured.
 
 | Option | Why, or why not |
 |---|---|
@@ -24,9 +24,33 @@ Depots name those ledgers whenever a link opens, at each one-off sync, and in ea
 A first design passed on all that a depot had heard. Two linked depots would then have kept each other's old lists alive for ever.
 So a depot passes on another's list only once that other has left the fleet. A second retirement then loses nothing either.
 
+## Every ledger, by link
+
+That choice was too narrow. A depot does not know every ledger that devices have: a van may have given the slice, a local branch may rest on an older one, and a full disk drops the kept slices.
+Naming those too, case by case, would have needed word from every van and device. So the first option above was built after all, for links.
+
+Each depot keeps a mark of the last mainline that it has taken from each other depot. The other names its later ones, at each link, at each one-off sync, and every ten minutes while they stay linked.
+Linked depots have nearly all of those already, and fetch nothing. The mark has the ledger's root, so a restored depot notices that the number is no longer its own, and names the last 90 days again.
+
+Bundles keep the short list. A bundle cannot ask for the mark, and each ledger that it names costs a further round, even in a fleet with no devices.
+
+## Piecing a ledger together
+
+A ledger is still lost if its depot is lost before it has met another. The commits usually come back from the vans and devices, so the ledger can often be made again.
+
+| Option | Why, or why not |
+|---|---|
+| Count a write as seen if the device replaced its very value | It overwrites a value that [came back unseen](bugs/V204-saving-again-overwrote-an-unseen-write.md) |
+| Tell each device which commits wrote its keys | Exact, but it costs bytes in every push, and a van cannot prove the list |
+| Give each device a sketch of its ledger | Exact up to the sketch's size, and it changes what a device stores and what each tick costs |
+| Try the commits that are lower than the device's, less a few of the highest | It needs no message, and the root proves the result. This was built |
+
+A depot makes up to 320 tries for each lost ledger, just before it would make a footing. That covers any three of the twelve highest commits. A crowd with hundreds of commits in flight is beyond it.
+
 ## Costs and limits
 
-- Each link between depots carries 32 bytes for each distinct ledger, and a bundle about 70.
-- A depot that has dropped a device's slice, for age or for room, no longer names its ledger. After a split, that ledger still goes with the depot.
-- A device's local branch can stand on an older ledger than its last two, which no depot knows. An independent test found that. The device would have to name those at each round; that was not built, and a test is expected to fail.
+- A link between depots carries about 38 bytes for each mainline since their last link. A depot stores each ledger that another made while they were apart.
+- A bundle carries about 70 bytes for each distinct ledger of the kept slices. It leaves out one that a van gave, or that only a local branch rests on.
 - By bundle, the first round only names the ledgers. An independent test found that it ended with no error all the same. The last `bundle apply` now asks for another round while the reply wants any.
+- A depot passes on only the kept slices' ledgers of one that has left. Any other reaches just the depots that met its maker.
+- A footing stands, even if the commits that would have completed its ledger come later.

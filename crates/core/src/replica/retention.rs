@@ -29,7 +29,7 @@ const TICKS_KEPT_FOR: u64 = 600;
 const WEARS_A_DISK: u64 = 1 << 30;
 
 /// For how long a device that stays away keeps its pin.
-const PINNED_DAYS: u32 = 90;
+pub(super) const PINNED_DAYS: u32 = 90;
 
 pub fn days(count: u32) -> u64 {
     u64::from(count) * 24 * 3600

@@ -4,7 +4,7 @@ use larch_history::{CommitId, KeptLedger};
 use larch_tree::Hash;
 
 use super::{Opaque, schema};
-use crate::replica::coverage::{Access, Hitch, Pin, Sought, StandIn, SureSight, TwinEntry};
+use crate::replica::coverage::{Access, Hitch, Mark, Pin, Sought, StandIn, SureSight, TwinEntry};
 
 schema! {
     [replica::coverage]
@@ -26,6 +26,8 @@ schema! {
     SLICE_PINS = "slice-pin/", String => Pin, Derived, Drop;
     /// On a depot: when another named a ledger as one that a device was given, by its root and that depot's key.
     GIVEN_LEDGERS = "given-ledger/", (Hash, String) => u64, Derived;
+    /// On a depot: how far it has taken another's ledgers, by that depot's key.
+    LEDGERS_TAKEN = "ledgers-taken/", String => Mark, Derived;
     /// On a depot: the ledgers that devices have named and its mainline did not cover.
     SOUGHT_LEDGERS = "sought-ledgers/", Hash => Sought, Derived;
     /// On a depot: what devices have said of their commits that wait here for a ledger.
@@ -36,7 +38,7 @@ schema! {
     INVITED_LIMITS = "invited-limits/", Hash => Access, Grant;
 
     [above]
-    /// On a device: the offer of a slice whose delta it is downloading.
+    /// On a device: the slice that it is downloading.
     BEGUN_SLICE = "begun-slice", () => Opaque, DeviceDerived;
     /// On a device: the last wait to be current that it cannot end, since it reaches only a van.
     FUTILE_WAIT = "futile-wait", () => u64, DeviceDerived;

@@ -109,6 +109,23 @@ fn its_server_sends_its_commits_though_later_saves_have_no_room_to_be_committed(
 }
 
 #[test]
+fn its_server_sends_a_correction_of_unmerged_work_from_a_full_disk() {
+    let (fleet, disk) = (Fleet::with_keys(0), MemoryDisk::new());
+    let tablet = limited_on(&fleet, &disk, keys(0..1000));
+    for day in 1..=2 {
+        home(&tablet).save(survey(0..500, day)).unwrap();
+        home(&tablet).commit("").unwrap();
+    }
+    let saved = states(&home(&tablet).snapshot().unwrap());
+    tablet.gc().unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+
+    let _served = serve(&tablet, &[&fleet.served.address]);
+    eventually("both commits merge", || commits_by(&fleet.depot, "tablet") == 2);
+    assert!(states(&main_of(&fleet.depot)) == saved);
+}
+
+#[test]
 fn its_download_goes_on_though_mainline_moves_between_links() {
     for adds_a_range in [false, true] {
         let fleet = Fleet::with_keys(10).without_review();
@@ -149,6 +166,16 @@ fn after_a_restore_it_takes_its_commits_back_over_several_links() {
     assert_eq!((commits_by(&restored, "tablet"), sides(&restored, 1)), (COMMITS, vec!["399".into()]));
     let oldest = main_of(&restored).log().unwrap().last().unwrap().unwrap().id;
     assert!(restored.show(&oldest.to_string()).unwrap().base().is_some());
+}
+
+#[test]
+fn a_backlog_whose_ids_alone_outlast_a_link_crosses_it() {
+    const COMMITS: usize = 3000;
+    let fleet = fleet_on(&MemoryDisk::new(), 1);
+    let tablet = limited_on(&fleet, &MemoryDisk::new(), keys(0..10));
+    (0..COMMITS).for_each(|it| _ = commit_edit(&home(&tablet), Edit::put(key(1), it.to_string())));
+    assert!(syncs_over_short_links(&fleet, &tablet, 30 * COMMITS as u64).is_some());
+    assert_eq!(text(&main_of(&tablet), &key(1)).unwrap(), "2999");
 }
 
 #[test]

@@ -176,6 +176,38 @@ fn a_device_that_cannot_tell_whether_a_row_has_merged_leaves_it_to_a_van() {
 }
 
 #[test]
+fn a_device_that_has_heard_of_a_check_in_knows_that_the_commits_beneath_it_have_merged() {
+    let fleet = fleet_with(["a", "b", "c"]);
+    let van = fleet.van("van-1");
+    commit_edit(&home(&van), Edit::put("a", lot("a", "Buyer", "wood")));
+    let work = Work::of(&van, &Extent { range: ("a".."d").into(), ..Extent::default() });
+    work.set("b", "owner", "Buyer").checkin();
+    fleet.sync(&van);
+    home(&fleet.depot).save(["a", "b"].map(|key| Edit::put(key, lot(key, "Wen", "wood")))).unwrap();
+
+    let tablet = device(&fleet, "tablet", &Coverage::from(KeyRange::from("a".."d")));
+    let work = Work { branch: home(&tablet), ..work };
+    assert_eq!(work.set("c", "use", "farm").checkin().notes, [""; 0]);
+    assert!(["a", "b"].iter().all(|key| lots_in(&work)[*key][0] == "Wen"));
+}
+
+#[test]
+fn a_restored_device_knows_its_own_merged_check_in() {
+    let fleet = fleet_with(["a", "b", "c"]);
+    let tablet = device(&fleet, "tablet", &Coverage::from(KeyRange::from("a".."d")));
+    let restored = tablet.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+    let work = Work::of(&tablet, &Extent { range: ("a".."d").into(), ..Extent::default() });
+    work.set("a", "owner", "Buyer").checkin();
+    fleet.sync(&tablet);
+    home(&fleet.depot).save(["a", "b"].map(|key| Edit::put(key, lot(key, "Wen", "wood")))).unwrap();
+    fleet.sync(&restored);
+
+    let work = Work { branch: home(&restored), ..work };
+    assert_eq!(work.set("c", "use", "farm").checkin().notes, [""; 0]);
+    assert!(["a", "b"].iter().all(|key| lots_in(&work)[*key][0] == "Wen"));
+}
+
+#[test]
 fn nor_does_it_remove_a_check_in_that_a_restored_depot_has_lost() {
     let fleet = fleet_with(["a", "b"]);
     let van = fleet.van("van-1");

@@ -113,7 +113,7 @@ impl LedgerNews {
                 if last.hash() != *root {
                     return Err(Error::Malformed("bundle: a ledger does not have its root".into()));
                 }
-                search.keep(&mut batch, last)?;
+                search.keep(&mut batch, base, last)?;
             }
             search.hear(&mut batch, maker.key(), *root, *finding)?;
         }

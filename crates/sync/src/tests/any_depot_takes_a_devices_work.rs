@@ -205,7 +205,6 @@ fn a_depot_that_lacked_a_ledger_is_asked_again() {
 }
 
 #[test]
-#[should_panic(expected = "has_merged_it")]
 fn a_depot_that_retires_hands_over_the_ledger_under_a_devices_local_branch() {
     let Split { fleet, second, tablet } = split();
     home(&second).put(key(17), "apart").unwrap();
@@ -245,4 +244,59 @@ fn a_passing_copy_cannot_say_that_its_original_lacks_a_ledger() {
     assert!(!search.is_lost(ledger.hash()).unwrap());
     fleet.depot.sync(&served.address).unwrap();
     eventually("it has merged", || has_merged_it(&second));
+}
+
+#[test]
+fn a_depot_that_retires_hands_over_a_ledger_that_a_van_gave() {
+    retire_after_a_van_has_served(|old, new| _ = old.sync(&serve(new, &[]).address).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "has_merged_it")]
+fn a_depot_that_retires_by_bundle_hands_over_a_ledger_that_a_van_gave() {
+    retire_after_a_van_has_served(|old, new| {
+        assert!((0..3).any(|_| photos::round(old, new).unconfirmed.is_empty()))
+    });
+}
+
+fn retire_after_a_van_has_served(retire: fn(&Replica, &Replica)) {
+    let Split { fleet, second, tablet } = split();
+    // All are of one height, and too many for the ledger to be pieced together from them.
+    let vans = Vec::from_iter((0..17).map(|number| fleet.van(&format!("van-{number}"))));
+    for (number, van) in vans.iter().enumerate() {
+        commit_edit(&home(van), Edit::put(key(if number == 8 { 1 } else { 20 + number }), "typo"));
+    }
+    home(&second).put(key(17), "apart").unwrap();
+    second.integrate().unwrap();
+    vans[..9].iter().for_each(|van| _ = fleet.sync(van));
+    tablet.sync(&serve(&vans[8], &[]).address).unwrap();
+    commit_edit(&home(&tablet), Edit::put(key(1), "crew again"));
+    vans[9..].iter().for_each(|van| _ = fleet.sync(van));
+    drop(fleet.served);
+    retire(&fleet.depot, &second);
+    deliver_with_only(&second, &tablet);
+}
+
+/// As when a follower is restarting while its leader merges, and the leader is then lost.
+#[test]
+fn ledgers_that_only_a_lost_depot_had_are_pieced_together_from_the_devices_commits() {
+    let Split { fleet, second, tablet } = split();
+    let only = KeyRange::from(key(0).as_bytes()..key(10).as_bytes()).into();
+    let [other, late] = ["other", "late"].map(|name| {
+        let (invitation, dir) = (fleet.depot.invite(name, Role::Van).unwrap(), fleet.dir.path().join(name));
+        Replica::clone_only(&fleet.served.address, dir, &invitation, &only, CloneOptions::default()).unwrap()
+    });
+    commit_edit(&home(&late), Edit::put(key(2), "never at the first depot"));
+    for (turn, device) in [&tablet, &other].into_iter().cycle().take(6).enumerate() {
+        fleet.sync(device);
+        commit_edit(&home(device), Edit::put(key(1), format!("correction {turn}")));
+        fleet.sync(device);
+    }
+    fleet.sync(&tablet);
+    commit_edit(&home(&tablet), Edit::put(key(1), "crew again"));
+
+    let served = serve(&second, &[]);
+    [&late, &tablet, &other].into_iter().for_each(|device| _ = device.sync(&served.address).unwrap());
+    drop(served);
+    deliver_with_only(&second, &tablet);
 }

@@ -62,6 +62,7 @@ fn requests() -> Vec<Request> {
         filled!(Receipt { question, hops }),
         filled!(Ledger { root }),
         filled!(KeepLedgers { roots }),
+        filled!(KeepPast { mainlines }),
         filled!(OldCommits { after, through }),
         Indexes,
         filled!(Lacking { question }),
@@ -110,6 +111,7 @@ fn slice_answers() -> Vec<Answer> {
         Answer::Busy,
         filled!(Answer::Newer { lacks_saves; offer: Box::new(offer) }),
         filled!(Answer::Later { has_all_it_holds }),
+        filled!(Answer::Long { parcel }),
     ]
 }
 

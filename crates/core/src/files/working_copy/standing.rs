@@ -239,7 +239,12 @@ impl Standing {
             }
         }
         let (is_own, mut absent) = (self.is_of(branch, version)?, Vec::new());
-        for id in lacking(version, tips)? {
+        // A device lists no other member's commits. But if it has heard of the check-in's, it has all that came before.
+        let name = self.last_check_in.as_ref();
+        let heard =
+            name.map(|name| HeardImports::last_merged(session, |it| it.is_of(name))).transpose()?.flatten();
+        let has_merged = |id: &CommitId| heard.is_some_and(|it| it == *id || self.checked_in_as.is_some());
+        for id in lacking(version, tips)?.into_iter().filter(|id| !has_merged(id)) {
             // A branch that has dropped a commit of its own, as an undo may, did so knowingly.
             absent.extend((!(is_own && tables::COMMITS.has(session, &id)?)).then_some(id));
         }
@@ -302,6 +307,11 @@ fn is_among_notices(file: &str, version: &Snapshot) -> Result<bool> {
 
 /// Whether a device knows of a check-in of that file, its own or another member's.
 fn has_heard_of(file: &str, branch: &Branch, version: &Snapshot) -> Result<bool> {
-    Ok(Imports::of(version.nodes(), branch.name()).receipts(file)?.exist()
-        || is_among_notices(file, version)?)
+    let (session, ledger) = (version.nodes(), version.head().mainline.ledger);
+    let is_of_it =
+        |(_, summary): (CommitId, Summary)| Notice::all_in(&summary).any(|notice| notice.is_of(file));
+    Ok(Imports::of(session, branch.name()).receipts(file)?.exist()
+        || is_among_notices(file, version)?
+        // A restore takes the receipts of its own, which its ledger lists again.
+        || ledger.commits(session, &[]).rev().process_results(|mut own| own.any(is_of_it))?)
 }

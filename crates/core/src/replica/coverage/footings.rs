@@ -9,7 +9,7 @@ use larch_history::{
 use larch_store::{Batch, Session};
 use larch_tree::Tree;
 
-use super::{LedgerSearch, SureSight};
+use super::{LedgerSearch, Piecing, SureSight};
 use crate::replica::advancing::LONGEST_LOST_CHAIN;
 use crate::replica::commits::{Commits, Gate};
 use crate::replica::copies::life;
@@ -166,6 +166,7 @@ fn write_off_lost_footings(depot: &Replica) -> Result<()> {
 pub fn place_strays(depot: &Replica, commits: impl IntoIterator<Item = CommitId>) -> Result<()> {
     let (session, mut placed) = (&depot.session()?, Vec::new());
     let (search, mut lost_since) = (LedgerSearch { depot, session }, BTreeMap::new());
+    let mut piecing = Piecing::default();
     for id in commits {
         let Some(held) = stray(session, id)? else { continue };
         let next = with_its_ledger(session, &held).and_then(|whole| {
@@ -175,7 +176,7 @@ pub fn place_strays(depot: &Replica, commits: impl IntoIterator<Item = CommitId>
             let root = held.commit.ledger;
             let since = lost_since.get(&root).map_or_else(|| search.lost_since(root), |it| Ok(*it))?;
             lost_since.insert(root, since);
-            since.map_or(Ok(None), |since| make_up_for_ledger(&search, held, since))
+            since.map_or(Ok(None), |since| make_up_for_ledger(&search, &mut piecing, held, since))
         });
         match next {
             Err(error @ Error::Malformed(_)) => tracing::debug!(%error, "a commit cannot be placed"),
@@ -187,14 +188,22 @@ pub fn place_strays(depot: &Replica, commits: impl IntoIterator<Item = CommitId>
 
 /// The commit to store for a stray whose ledger has been lost `since` then. Only the depot that its device came to knows
 /// what it had seen. If that one sends no footing, it may be gone too, so the stray counts as having seen nothing.
-fn make_up_for_ledger(search: &LedgerSearch, stray: HeldCommit, since: u64) -> Result<Option<HeldCommit>> {
+fn make_up_for_ledger(
+    search: &LedgerSearch,
+    piecing: &mut Piecing,
+    stray: HeldCommit,
+    since: u64,
+) -> Result<Option<HeldCommit>> {
     let &LedgerSearch { depot, session } = search;
     let seen = match SureSight::of(session, stray.id)? {
         Some(sight) => sight.ledger(search, stray.author(), |id| COMMITS.get(session, &id))?,
         None if since.max(stray.arrived).abs_diff(depot.now()) >= FOOTING_FOLLOWS_WITHIN => Ledger::default(),
         None => return Ok(None),
     };
-    let seen = search.made_again(stray.commit.ledger)?.unwrap_or(seen);
+    let seen = match search.made_again(stray.commit.ledger)? {
+        Some(ledger) => ledger,
+        None => piecing.ledger_of(session, &stray.commit, seen, std::iter::empty())?.unwrap_or(seen),
+    };
     if seen.hash() == stray.commit.ledger {
         stray.commit.check_ledger(session, seen, seen)?;
         return Ok(Some(HeldCommit { ledger: seen, ..stray }));

@@ -6,6 +6,8 @@ mod bounds;
 mod footings;
 mod given;
 mod hitch;
+mod own_past;
+mod piecing;
 mod pins;
 mod resending;
 mod scope;
@@ -25,6 +27,8 @@ pub use self::footings::{
 };
 pub(crate) use self::footings::{is_only_about_footings, with_its_ledger};
 pub use self::hitch::Hitch;
+pub use self::own_past::{Mark, own_root_at};
+pub use self::piecing::Piecing;
 pub use self::pins::{Pin, Pinned};
 pub use self::resending::{note_to_resend, to_resend};
 pub use self::scope::{Scope, Wanted};

@@ -146,10 +146,10 @@ impl LedgerSearch<'_> {
         arrivals.next().transpose()?.map_or(Ok(None), |(key, _)| ledger_of_arrival(self.session, !key))
     }
 
-    /// Has `batch` keep a ledger that a peer has given.
-    pub fn keep(&self, batch: &mut Batch, ledger: Ledger) -> Result<()> {
+    /// Has `batch` keep a ledger that a peer has given as a difference from `base`.
+    pub fn keep(&self, batch: &mut Batch, base: Ledger, ledger: Ledger) -> Result<()> {
         // It fails for a tree that is no ledger.
-        current(self.session)?.mainline.ledger.difference(self.session, ledger)?;
+        base.difference(self.session, ledger)?;
         LEDGERS.keep(batch, &ledger.hash(), ledger);
         Ok(())
     }

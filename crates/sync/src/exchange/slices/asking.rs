@@ -7,7 +7,7 @@ use larch_core::replica::coverage::{DeviceStanding, Hitch};
 use larch_history::deletions::DeletionNews;
 use larch_history::imports::Notice;
 use larch_history::{CommitId, MainlineId, Slice, Whole};
-use larch_records::encoding::digest;
+use larch_records::encoding::{decode, digest, encode};
 use larch_records::tagged;
 use larch_transfer::Parcel;
 use larch_tree::{Coverage, Hash};
@@ -21,6 +21,7 @@ use crate::tables::COMMITS;
 
 /// A delta up to this size comes in its message. A larger one is a parcel, whose transfer resumes after a cut.
 const LARGEST_INLINE: usize = 32 << 10;
+const LONGEST_ANSWER: usize = 2 * LARGEST_INLINE;
 const LARGEST_IN_MEMORY: usize = 32 << 20;
 
 /// The slice that a device has.
@@ -84,6 +85,8 @@ tagged! {
         4 => Newer { 1 => offer: Box<Offer>, 2 => lacks_saves: bool },
         /// The depot has much to merge, and will say when to ask again.
         5 => Later { 1 => has_all_it_holds: bool },
+        /// Another answer, encoded in a parcel so that it resumes after a cut. It may list thousands of commits.
+        6 => Long { 1 => parcel: Parcel },
     }
 }
 
@@ -179,11 +182,30 @@ impl Ask {
 }
 
 impl Answer {
+    /// Puts it in a parcel if it is long, and there is room.
+    pub fn shortened(self, exchange: &Exchange) -> Result<Answer> {
+        let encoded = encode(&self);
+        if encoded.len() <= LONGEST_ANSWER {
+            return Ok(self);
+        }
+        match exchange.put_within_room(encoded.chunks(LONGEST_ANSWER).map(|it| Ok(encoded.slice_ref(it)))) {
+            Err(error) if error.is_full_disk() => Ok(self),
+            put => put.map(|parcel| Answer::Long { parcel }),
+        }
+    }
+
+    /// The answer in a parcel that has been fetched, which is then taken off the shelf.
+    pub fn read_long(exchange: &Exchange, parcel: Parcel) -> Result<Answer> {
+        let blocks: Result<Vec<_>, _> = exchange.shelf.blocks(parcel)?.collect();
+        exchange.shelf.remove(parcel.id)?;
+        decode(&blocks?.concat())
+    }
+
     /// Whether the server's mainline is known to have all of the device's, and so all its merged commits.
     pub fn covers_the_device(&self) -> bool {
         match self {
             Answer::Same { .. } | Answer::Newer { .. } => true,
-            Answer::Behind { .. } | Answer::Busy => false,
+            Answer::Behind { .. } | Answer::Busy | Answer::Long { .. } => false,
             Answer::Later { has_all_it_holds } => *has_all_it_holds,
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_core::replica::commits::Commits;
-use larch_core::replica::coverage::{LedgerSearch, SureSight, footing_for, has_footing, stray};
+use larch_core::replica::coverage::{LedgerSearch, Piecing, SureSight, footing_for, has_footing, stray};
 use larch_core::replica::{current, inbox};
 use larch_history::{Commit, CommitId, HeldCommit, Ledger, Slice};
 use larch_store::Session;
@@ -48,6 +48,7 @@ pub struct Placer {
     own: BTreeSet<CommitId>,
     /// They may not be stored yet.
     placed: BTreeMap<CommitId, HeldCommit>,
+    piecing: Piecing,
     /// Those that must wait on the device.
     pub unplaced: BTreeSet<CommitId>,
 }
@@ -91,7 +92,7 @@ impl Placer {
 
     /// The ledger to store the commit with, and any footing that it needs.
     fn ledger_for(
-        &self,
+        &mut self,
         cutter: &Cutter,
         session: &Session,
         commit: &Commit,
@@ -115,6 +116,12 @@ impl Placer {
         // A footing would leave out the device's earlier commits that still wait, and so conflict with them.
         let is_due = search.is_lost(commit.ledger)? && self.unplaced.is_empty();
         if is_due && let Some(ledger) = search.made_again(commit.ledger)? {
+            return Ok(Some((ledger, None)));
+        }
+        if let Some(part) = part.filter(|_| is_due)
+            && let Some(ledger) =
+                self.piecing.ledger_of(session, commit, part, self.placed.values().cloned())?
+        {
             return Ok(Some((ledger, None)));
         }
         let footing = part.filter(|_| is_due).map(|part| footing_for(cutter.server, session, commit, part));

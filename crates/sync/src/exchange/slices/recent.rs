@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use larch_core::replica::dates::arrivals::Order;
+use larch_core::replica::coverage::own_root_at;
 use larch_history::deletions::Deleted;
 use larch_history::imports::Notice;
 use larch_history::{CommitId, Ledger, Stint, Summary};
@@ -13,7 +13,7 @@ use larch_tree::{Coverage, Hash, KeyRange};
 use tracing_mutex::parkinglot::Mutex;
 
 use crate::Result;
-use crate::tables::{ARRIVAL_LEDGERS, COMMITS, LEDGERS};
+use crate::tables::{COMMITS, LEDGERS};
 
 /// About two days of the largest fleet, and 200 MB. Then the index starts again.
 const MOST_ENTRIES: u64 = 2_000_000;
@@ -68,9 +68,7 @@ impl RecentCommits {
 
 /// Whether `ledger` is known to be that of one of this depot's mainlines, of which the `newest` is the current one.
 pub fn is_of_own_mainline(session: &Session, ledger: Ledger, newest: Ledger) -> Result<bool> {
-    let arrival = Order::read(session)?.arrival_before(session, newest.len().saturating_sub(ledger.len()))?;
-    Ok(arrival.map(|number| ARRIVAL_LEDGERS.get(session, &!number)).transpose()?.flatten()
-        == Some(ledger.hash()))
+    Ok(own_root_at(session, ledger.len(), newest)? == Some(ledger.hash()))
 }
 
 impl Index {

@@ -27,6 +27,8 @@ const MOST_IN_A_CALL: usize = 64;
 const MOST_BYTES_IN_A_CALL: usize = 64 << 10;
 /// So many commits cost less to send twice than a round trip to ask whether the server has their base.
 const FEW: usize = 4;
+/// The ids of so many take about as many bytes as a call.
+const MANY: usize = 1024;
 /// A large commit is compared with so many earlier ones, in case it takes one of them back.
 const MOST_SOURCES: usize = 16;
 
@@ -80,6 +82,12 @@ impl Device {
         self.write(move |device| share_originals(&device.replica, &sought)).await
     }
 
+    /// Whether it has handed over so many commits that a list of them may outlast a link.
+    pub(super) async fn has_handed_over_many(&self, standing: &Arc<DeviceStanding>) -> Result<bool> {
+        let from = standing.clone();
+        Ok(standing.outgoing.len() > MANY && self.work(move |_| handed_over(&from)).await?.len() > MANY)
+    }
+
     /// With `tells_sight`, each commit goes with what a depot needs to give it a footing.
     pub(super) async fn deliver(
         &self,
@@ -107,11 +115,21 @@ impl Device {
             left: BTreeSet::new(),
             stranded: BTreeSet::new(),
         };
+        let mut offered_last = BTreeSet::new();
         if !tells_sight {
-            packing.left = &unasked & &self.work(move |_| never_sent(&from)).await?;
+            let (small, sent) =
+                self.work(move |_| Ok::<_, Error>((never_sent(&from)?, handed_over(&from)?))).await?;
+            packing.left = &unasked & &small;
+            // Offering so many again could take up every link, so the others go first.
+            if sent.len() > MANY {
+                offered_last = &unasked & &sent;
+            }
         }
-        unasked.retain(|id| !packing.left.contains(id));
-        while !(unasked.is_empty() && packing.left.is_empty()) {
+        unasked.retain(|id| !packing.left.contains(id) && !offered_last.contains(id));
+        while !(unasked.is_empty() && packing.left.is_empty() && offered_last.is_empty()) {
+            if unasked.is_empty() && packing.left.is_empty() {
+                (unasked, packing.base) = (std::mem::take(&mut offered_last), Held::of(standing));
+            }
             if !unasked.is_empty() || packing.left.len() > FEW && so_far.taken.is_empty() {
                 let (held, has_more) = (packing.base.take(), !packing.left.is_empty());
                 let name = held.as_ref().map(Held::name);
@@ -162,6 +180,11 @@ pub(super) fn is_a_refusal(error: &Error) -> bool {
     matches!(error, Error::Net(larch_net::Error::Refused(_)))
 }
 
+/// The commits that some server has said that it holds.
+fn handed_over(DeviceStanding { session, outgoing, .. }: &DeviceStanding) -> Result<BTreeSet<CommitId>> {
+    Ok(Underway::read(session)?.holders.into_keys().filter(|id| outgoing.contains(id)).collect())
+}
+
 /// The small commits that no server is known to hold. They go without an offer.
 fn never_sent(DeviceStanding { session, outgoing, .. }: &DeviceStanding) -> Result<BTreeSet<CommitId>> {
     let (holders, mut found) = (Underway::read(session)?.holders, BTreeSet::new());
@@ -197,7 +220,8 @@ impl Packing {
 
     fn pack_a_call(&mut self, device: &Device) -> Result<(BTreeSet<CommitId>, Vec<Delivery>)> {
         let standing = self.standing.clone();
-        let (session, replica) = (&standing.session, &device.replica);
+        // Patching makes trees of the values that a commit replaced. They need no room while they are small.
+        let (session, replica) = (&device.replica.store().session_for_reading()?, &device.replica);
         // From here on their merges are final. One that was undone since the round began must not go.
         let sending =
             replica.despite_full_disk(|| replica.session_for_sending(|id| self.left.contains(id)))?;
@@ -229,8 +253,10 @@ impl Packing {
                     Some(earlier) => reversal::blocks(session, earlier.change, first).map(Either::Left),
                     None => blocks_of(session, base, first).map(Either::Right),
                 };
-                let change = match Load::pack(device, blocks()?) {
-                    Err(error) if error.is_full_disk() => Load::in_memory(device, blocks()?)?,
+                let change = match blocks().and_then(|blocks| Load::pack(device, blocks)) {
+                    Err(error) if error.is_full_disk() => {
+                        replica.despite_full_disk(|| Load::in_memory(device, blocks()?))?
+                    }
                     packed => packed?,
                 };
                 bytes += change.bytes() as usize;

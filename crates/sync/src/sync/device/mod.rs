@@ -11,6 +11,7 @@ mod mend;
 pub(crate) mod message;
 mod receipts;
 mod receive;
+mod resume;
 mod round;
 mod serving;
 mod widen;
@@ -20,7 +21,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-pub(crate) use self::receive::Begun;
+pub(crate) use self::resume::Begun;
 use self::serving::Serving;
 use crate::sync::Node;
 use crate::sync::link::announce::Telling;

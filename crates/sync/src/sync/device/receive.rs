@@ -3,66 +3,22 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use larch_core::replica::coverage::DeviceStanding;
 use larch_history::Version;
-use larch_records::encoding::{decode, encode};
-use larch_store::{Batch, Session};
-use serde::{Deserialize, Serialize};
+use larch_records::encoding::encode;
+use larch_store::Session;
 
 use super::Device;
-use super::message::{Ask, Call, Held, Load, Offer};
+use super::message::{Ask, Call, Load, Offer};
+use super::resume::Download;
 use crate::exchange::slices::{Homecoming, Returned};
 use crate::sync::link::peer::Peer;
-use crate::tables::{BEGUN_SLICE, plain_record};
 use crate::{Error, Result};
 
 /// A restored device asks for so many of its commits at once.
 const TAKEN_BACK_AT_ONCE: usize = 32;
 
-plain_record!(Begun);
-
-/// An offer whose delta is on its way. A newer offer would have another delta, and the download would start again.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Begun {
-    ask: Ask,
-    /// Encoded as it travels.
-    offer: Bytes,
-}
-
 impl Device {
-    /// Takes the slice whose download was cut, if that still fits and `server` still has it. Says whether there was one.
-    pub(super) async fn finish_begun(&self, server: &Peer, standing: &Arc<DeviceStanding>) -> Result<bool> {
-        let from = standing.clone();
-        let Some(Begun { ask, offer }) = self.work(move |_| BEGUN_SLICE.get(&from.session, &())).await?
-        else {
-            return Ok(false);
-        };
-        let offer: Offer = decode(&offer)?;
-        let fits = ask.held == Held::of(standing) && ask.keys() == standing.needed;
-        if let Some(parcel) = offer.delta.as_ref().and_then(Load::parcel).filter(|_| fits)
-            && self.may_take(server, standing, &offer).await?
-            && (Call::HasParcel { parcel }).to(server).await?
-        {
-            return self.install(server, standing, ask, offer).await.map(|_| true);
-        }
-        self.note_begun(None).await;
-        Ok(false)
-    }
-
-    /// Without the note a cut only costs more bytes, so a full disk fails nothing here.
-    async fn note_begun(&self, begun: Option<Begun>) {
-        let noting = self.work(move |device| {
-            let (session, mut batch) = (device.replica.session()?, Batch::default());
-            match begun {
-                Some(begun) => BEGUN_SLICE.set(&mut batch, &(), &begun),
-                None => BEGUN_SLICE.remove(&mut batch, &()),
-            }
-            Ok::<_, Error>(session.commit(batch)?)
-        });
-        _ = noting.await.inspect_err(|error| tracing::debug!(%error, "cannot note a slice's download"));
-    }
-
     pub(super) async fn may_take(
         &self,
         server: &Peer,
@@ -92,14 +48,14 @@ impl Device {
         let mut sessions = vec![standing.session.clone()];
         let is_large = offer.delta.as_ref().and_then(Load::parcel).is_some();
         if is_large {
-            self.note_begun(Some(Begun { ask: ask.clone(), offer: encode(&offer) })).await;
+            self.note_begun(&ask, Download::Delta(encode(&offer))).await;
         }
         let patched = match offer.delta.take() {
             Some(delta) => self.apply(server, standing.session.clone(), base, delta).await?,
             None => None,
         };
         if is_large {
-            self.note_begun(None).await;
+            self.forget_begun().await;
         }
         let version = match patched.filter(|version| version.roots() == offer.roots) {
             Some(version) => version,

@@ -85,6 +85,10 @@ impl Device {
             self.offer_originals(server).await?;
             standing = self.standing().await?;
         }
+        if self.has_handed_over_many(&standing).await? {
+            Box::pin(self.hear_what_has_merged(server, &standing)).await?;
+            standing = self.standing().await?;
+        }
         let lost = self.sought_through(server, &standing).await?;
         let delivery = self.deliver(server, &standing, &(&standing.outgoing | &lost), !lost.is_empty()).await;
         // A server that cannot take the device's work still has a mainline for it.
@@ -127,8 +131,20 @@ impl Device {
         Ok(Outcome { delivered, is_level, lacks_saves, is_finished })
     }
 
+    /// Takes a slice without listing the device's commits, so that those which have merged need never be listed.
+    async fn hear_what_has_merged(&self, server: &Peer, standing: &Arc<DeviceStanding>) -> Result<()> {
+        if !self.finish_begun(server, standing).await? {
+            let commits = self.last_merged(standing, usize::from(!server.is_depot())).await?;
+            let ask =
+                Ask { commits, has_seed: standing.seed.is_some(), ..Ask::of(standing, &BTreeSet::new()) };
+            let answer = self.ask(server, &ask).await?;
+            self.take_answer(server, standing, ask, answer).await?;
+        }
+        Ok(())
+    }
+
     /// Says whether the server had a slice for the device, and whether no other process came between.
-    async fn take_answer(
+    pub(super) async fn take_answer(
         &self,
         server: &Peer,
         standing: &Arc<DeviceStanding>,
@@ -198,7 +214,10 @@ impl Device {
                 ask: Box::new(Ask { held: None, ..ask.clone() }),
                 held: ask.held.as_ref().map(Held::name),
             };
-            let answer = call.about(ask.held.clone(), server).await?;
+            let answer = match call.about(ask.held.clone(), server).await? {
+                Answer::Long { parcel } => Box::pin(self.fetch_answer(server, ask, parcel)).await?,
+                answer => answer,
+            };
             let theirs = match &answer {
                 Answer::Same { .. } => {
                     ask.held.as_ref().map(|held| (held.slice.of.id, held.slice.of.commits))
@@ -206,6 +225,7 @@ impl Device {
                 Answer::Behind { mainline, commits, .. } => Some((*mainline, *commits)),
                 Answer::Newer { offer, .. } => Some((offer.of.id, offer.of.commits)),
                 Answer::Later { .. } => return Ok(answer),
+                Answer::Long { .. } => return Err(Error::Malformed("answer: it only names another".into())),
                 Answer::Busy => {
                     patience.note(Instant::now(), Sign::Busy);
                     continue;

@@ -93,6 +93,10 @@ impl Node {
                 finding.is_covered |= self.is_passing_copy.load(std::sync::atomic::Ordering::Relaxed);
                 encode(&finding)
             }
+            Request::KeepPast { mainlines } => {
+                peer.certificate.require_depot()?;
+                encode(&Box::pin(self.keep_past(peer, mainlines)).await?)
+            }
             Request::KeepLedgers { roots } => {
                 peer.certificate.require_depot()?;
                 encode(&Box::pin(self.keep_ledgers(peer, roots)).await?)

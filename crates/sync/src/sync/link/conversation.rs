@@ -64,7 +64,7 @@ impl Node {
                 Tie::DepotToDepot(depot) => tokio::select! { biased;
                     never = depot.keep_comparing_with(peer) => never,
                     never = depot.watch_depot(peer) => never,
-                    never = self.hand_over_ledgers_once(peer) => never,
+                    never = self.keep_handing_over_ledgers(peer) => never,
                 },
             }
         };

@@ -265,6 +265,8 @@ tagged! {
         166 => Ledger { 1 => root: Hash },
         /// Answer: `bool`, whether to ask again. A depot names the ledgers that devices were given, for another to fetch.
         167 => KeepLedgers { 1 => roots: Vec<Hash> },
+        /// Answer: `Option<Mark>`, the last that the other depot has now taken. The same for a depot's own mainlines, in order.
+        168 => KeepPast { 1 => mainlines: Vec<larch_core::replica::coverage::Mark> },
         /// Answer: `Bytes`, a batch of [`OldCommits`](larch_history::packs::OldCommits). Only a depot may ask.
         180 => OldCommits { 1 => after: Option<CommitId>, 2 => through: CommitId },
         /// Answer: [`Indexes`](crate::exchange::indexes::Indexes). Only a depot may ask.

@@ -232,6 +232,11 @@ impl Node {
         let repair = |some| larch_transfer::repair(self.replica.store(), &peer.caller, some);
         let mut mended = repair(damaged).await?;
         if let (0, Some(device)) = (mended, self.as_device()) {
+            // Only the device has its ledger, which names the slice.
+            let own = damaged.to_vec();
+            if let mended @ 1.. = self.work(move |node| node.replica.mend_alone(&own)).await? {
+                return Ok(mended);
+            }
             return match device.name_slice_to_mend(peer).await {
                 Ok(()) => Ok(repair(damaged).await?),
                 // The device's unsent work must still be rescued.

@@ -106,7 +106,7 @@ impl Host {
             {
                 *lacks_saves = true;
             }
-            Ok(answer)
+            answer.shortened(host)
         })
         .await
     }

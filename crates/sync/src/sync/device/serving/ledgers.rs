@@ -199,11 +199,14 @@ pub(super) async fn fetch_ledger(node: &Node, peer: &Peer, root: Hash, near: Opt
     let mut sessions = vec![node.replica.session()?];
     let search = LedgerSearch { depot: &node.replica, session: &sessions[0] };
     let near = near.map(|root| search.here(root)).transpose()?.flatten();
+    if search.here(root)?.is_some() {
+        return Ok(());
+    }
     let own = near.unwrap_or(current(&sessions[0])?.mainline.ledger);
     let ledger = Ledger(node.fetch_tree(peer, root, own.0, &mut sessions).await?);
     node.work(move |node| {
         let (session, mut batch) = (&sessions[sessions.len() - 1], Batch::default());
-        LedgerSearch { depot: &node.replica, session }.keep(&mut batch, ledger)?;
+        LedgerSearch { depot: &node.replica, session }.keep(&mut batch, own, ledger)?;
         Ok(session.commit(batch)?)
     })
     .await
