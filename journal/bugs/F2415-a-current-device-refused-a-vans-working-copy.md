@@ -14,3 +14,4 @@
 A device that leaves a mainline now marks the imports that it heard of in the lost part, until a slice tells of them again. Its files name the last that it had heard of, and their own check-in. The test is `nor_one_that_it_had_heard_of_before_the_restore`.
 
 **What stays.** A device hears of no other commits. If a restore loses a plain save that a file shows, and mainline has grown as long again, a device takes that row for an old one.
+Doubting every other replica's file would stop a device from ever updating one. [A script](../../checks/open_bugs/a-device-refreshes-away-a-save-that-a-restore-lost.py) shows it.
