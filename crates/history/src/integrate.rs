@@ -11,6 +11,7 @@ use larch_tree::Hash;
 use super::contest::Contest;
 use super::earlier_writers::EarlierWriters;
 use super::forks::Found;
+use super::hot_keys::HotKeys;
 use super::index::{CommitSet, Run};
 use super::ledger_line::LedgerLine;
 use super::merge_pass::merge_writes;
@@ -300,14 +301,19 @@ pub fn integrate_with(
     }
     let replay = Replay::new(&sight, mainline.ledger, &commits, unseen.listed)?;
 
+    // Any other step may change how earlier writes count.
+    let is_only_adding = is_usual && new_forks.is_empty();
+    let hot = if is_only_adding { HotKeys::left_at(session, mainline.ledger) } else { HotKeys::default() };
+
     let mut run = Run::new(commits.iter().map(|held| held.id).collect());
     let is_indexed = !matches!(&commits[..], [only] if only.commit.bulk);
     let (sight, index) = (&sight, is_indexed.then_some(&mut run));
     let settle = |keys: &[Bytes], mut contests: Vec<Contest>| {
         earlier.add_to(sight, (keys, &mut contests), |it| replay.is_uncontested(it))?;
-        replay.settle_all(contests)
+        replay.settle_all(contests, &hot)
     };
     let version = merge_writes(sight, mainline.version, &commits, index, settle, write_contents)?;
+    hot.leave_at(session, ledger);
     Ok((Mainline { version, ledger }, Indexed { run, joins: replay.joins.finish(session)?, forks }))
 }
 

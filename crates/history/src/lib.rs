@@ -22,6 +22,7 @@ pub(crate) mod forks;
 mod format_1;
 mod former_states;
 mod guesses;
+mod hot_keys;
 pub mod imports;
 pub mod index;
 mod integrate;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use larch_tree::Hash;
 
 use super::contest::Contest;
+use super::hot_keys::HotKeys;
 use super::index::CommitSet;
 use super::ledger_line::LedgerLine;
 use super::reader::KeyReader;
@@ -72,7 +73,11 @@ impl<'a> Replay<'a> {
     }
 
     /// The states of ascending keys.
-    pub fn settle_all(&self, contests: Vec<Contest>) -> Result<impl Iterator<Item = Result<(Bytes, State)>>> {
+    pub fn settle_all(
+        &self,
+        contests: Vec<Contest>,
+        hot: &HotKeys,
+    ) -> Result<impl Iterator<Item = Result<(Bytes, State)>>> {
         // Withdrawals come in thousands and need their keys' older writers, so one search serves a whole part.
         // So do unproven writes.
         let mut marked = Vec::new();
@@ -87,16 +92,26 @@ impl<'a> Replay<'a> {
         marked.dedup();
         let found = if marked.is_empty() { Vec::new() } else { self.unseen_by(Ledger::default(), &marked)? };
         let mut older: BTreeMap<_, _> = marked.into_iter().zip(found).collect();
+        let survivors = hot.take(&contests);
         Ok(contests.into_iter().map(move |contest| {
             if self.is_uncontested(&contest)? {
                 return Ok(contest.into_uncontested().expect("it has a lone write"));
             }
             let reader = KeyReader::of(self.sight, &contest);
+            if let Some(&survivor) = survivors.get(contest.key())
+                && let Some(state) = hot.follow(&reader, survivor, &contest)?
+            {
+                return Ok((contest.key().clone(), reader.restore(state)?));
+            }
             let mut window = Window::new(self, &contest, &reader)?;
             if let Some(older) = older.remove(contest.key()) {
                 window.learn(Ledger::default(), older)?;
             }
-            Ok((contest.key().clone(), reader.restore(window.settle()?)?))
+            let state = window.settle()?;
+            if !state.is_conflict() {
+                window.teach(hot)?;
+            }
+            Ok((contest.key().clone(), reader.restore(state)?))
         }))
     }
 

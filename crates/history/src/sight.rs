@@ -50,6 +50,12 @@ pub enum Listing {
 /// Answers that threads share. No lock is held while one is worked out.
 pub struct Answers<K, V>(RwLock<BTreeMap<K, V>>);
 
+impl<K, V> Default for Answers<K, V> {
+    fn default() -> Self {
+        Answers(RwLock::default())
+    }
+}
+
 impl<K: Ord, V: Clone> Answers<K, V> {
     pub fn new(known: impl IntoIterator<Item = (K, V)>) -> Self {
         Answers(RwLock::new(known.into_iter().collect()))

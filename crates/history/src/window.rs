@@ -11,6 +11,7 @@ use larch_tree::Hash;
 
 use super::contest::Contest;
 use super::cuts::Cuts;
+use super::hot_keys::HotKeys;
 use super::reader::KeyReader;
 use super::replay::{Replay, is_on_lost_work};
 use super::rules::{EqualValues, LastingDoubts};
@@ -78,7 +79,7 @@ impl<'a> Window<'a> {
         Ok(window)
     }
 
-    pub fn settle(mut self) -> Result<State> {
+    pub fn settle(&mut self) -> Result<State> {
         if let Some(state) = self.settle_as_format_1()? {
             return Ok(state);
         }
@@ -113,6 +114,12 @@ impl<'a> Window<'a> {
                 return Ok(self.verdict(start.as_ref())?.0);
             }
         }
+    }
+
+    /// Has `hot` learn from this window, once it is settled.
+    pub fn teach(&self, hot: &HotKeys) -> Result<()> {
+        let buried = self.inside.iter().filter(|id| !self.acts.contains_key(id));
+        hot.learn(self.reader, &self.acts.values().collect_vec(), buried.map(|&id| self.act(id)))
     }
 
     /// Whether the act is an ordinary write whose states owe nothing to a commit that is written off.

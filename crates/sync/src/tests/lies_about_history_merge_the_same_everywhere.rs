@@ -17,7 +17,7 @@ use super::support::{home, in_memory};
 use crate::tables::INBOX;
 use crate::{Replica, Side, State, Update};
 
-fn any_state(random: &mut ChaCha8Rng) -> State {
+pub fn any_state(random: &mut ChaCha8Rng) -> State {
     let sides = if random.random_ratio(1, 8) { 2 } else { 1 };
     State::from_sides((0..sides).map(|_| {
         let object = format!(r#"{{"x":{},"y":{}}}"#, random.random_range(0..2), random.random_range(0..2));
@@ -25,7 +25,7 @@ fn any_state(random: &mut ChaCha8Rng) -> State {
     }))
 }
 
-fn any_mark(random: &mut ChaCha8Rng, commits: &[HeldCommit]) -> Option<Mark> {
+pub fn any_mark(random: &mut ChaCha8Rng, commits: &[HeldCommit]) -> Option<Mark> {
     let targets = commits.choose_multiple(random, 2).map(|held| held.id).collect();
     match random.random_range(0..12) {
         0 => Some(Mark::Join),
@@ -35,7 +35,7 @@ fn any_mark(random: &mut ChaCha8Rng, commits: &[HeldCommit]) -> Option<Mark> {
     }
 }
 
-fn any_stint(random: &mut ChaCha8Rng, commits: &[HeldCommit]) -> Stint {
+pub fn any_stint(random: &mut ChaCha8Rng, commits: &[HeldCommit]) -> Stint {
     let mut stint = Stint::new([random.random_range(0..3); 32], "", &BranchHead::at(Mainline::default()));
     if random.random_ratio(1, 5) {
         let word = *[Word::Unmerged, Word::Remerged, Word::Doubted].choose(random).unwrap();

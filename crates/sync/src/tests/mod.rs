@@ -4,6 +4,7 @@
 mod a_commit_that_was_left_out_is_withdrawn;
 mod a_commit_without_its_ledger_gets_it;
 mod a_depot_pushes_to_its_devices;
+mod a_hot_key_is_not_replayed_at_every_tick;
 mod a_hot_keys_history_comes_whole;
 mod a_later_release_is_understood;
 mod a_lone_commit_is_encoded_once;
