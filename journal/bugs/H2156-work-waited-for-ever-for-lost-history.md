@@ -8,6 +8,6 @@
 
 **Fix.** It also takes a commit that waits for history. The later work merges, and the commit stays in the inbox.
 
-**What remains.** That one commit never merges unless the history comes. Merging it without the old commit, as a conflict, was rejected: the lost depot may be restored, and would merge the same commits to another mainline.
+**What remains.** That one commit never merges unless the history comes, as [a script](../../checks/open_bugs/a-commit-that-needs-lost-history-never-merges.py) shows. Merging it without the old commit, as a conflict, was rejected: the lost depot may be restored, and would merge the same commits to another mainline.
 
 **Test.** `writing_off_a_commit_that_waits_for_history_frees_the_work_after_it`.

@@ -6,7 +6,7 @@
 
 **Cause.** The copy said, under its original's key, that it lacked the device's ledger. Every depot had then said so, and the commit got a footing.
 
-**Fix.** A copy that syncs with `--from-copy` never says that its depot lacks a ledger.
+**Fix.** A copy that syncs with `--from-copy` never says that its depot lacks a ledger. The commit then waits for a later night, and the copy's `sync` does not fail for it.
 
 **Cost.** A mainline that really is lost is not given up until the old depots have been upgraded.
 

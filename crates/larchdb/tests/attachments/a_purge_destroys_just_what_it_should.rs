@@ -192,6 +192,8 @@ fn a_van_forgets_a_replaced_keys_purge_only_once_an_operator_dismisses_it() {
 fn a_purge_fails_while_its_volume_is_away() {
     for has_mount_point in [true, false] {
         let fleet = Fleet::with_keys(1);
+        // A server would finish the purge by itself once the volume is back.
+        drop(fleet.served);
         let photo = attach(&fleet.depot, "photo", 1);
         let purge = || fleet.depot.attachments().purge(&photo);
         let (mounted, away) = (fleet.depot.dir().join("attachments"), fleet.dir.path().join("volume"));

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use larchdb::bundle::Scope;
 use larchdb::{Environment, Replica, Role, Settings};
 
+use crate::cli_support::Scratch;
 use crate::support::members::bundle;
 use crate::support::*;
 
@@ -59,6 +60,61 @@ fn by_date_by_key_and_by_revision() {
         clone.gc().unwrap();
         assert_eq!(answers(&clone, &times), expected, "{name}");
         source = Fleet { served: serve(&clone, &[]), depot: clone, dir: source.dir };
+    }
+}
+
+#[test]
+fn in_every_command_that_reads() {
+    let here = Scratch::with_depot();
+    let (_server, address) = here.serve("depot");
+    let lot =
+        |owner: &str| format!(r#"{{"owner":"{owner}","geometry":{{"type":"Point","coordinates":[1,2]}}}}"#);
+    here.write("photo", "a gate");
+    here.ok("attach gate photo");
+    let vans = ["a", "b"].map(|name| (here.add_van(name, &address), name).1);
+    for van in vans {
+        for key in [van, "both"] {
+            here.write("lot", lot(van));
+            here.ok(&format!("-C {van} put {key} --file lot"));
+        }
+    }
+    vans.iter().for_each(|van| _ = here.ok(&format!("-C {van} sync {address}")));
+    here.ok("delete a");
+    here.ok("policy --hold-member b");
+    here.ok("-C b put b held");
+    here.exits(11, &format!("-C b sync {address}"));
+    here.write("invitation", here.ok("invite new --role depot"));
+    here.ok(&format!("clone {address} new --invite invitation"));
+    here.ok(&format!("-C new sync {address}"));
+
+    let commits =
+        here.json("log").into_iter().map(|it| it["commit"].as_str().unwrap().to_owned()).collect_vec();
+    assert!(commits.len() >= 4);
+    let of_a_version = [
+        "get both",
+        "scan",
+        "count",
+        "root",
+        "log",
+        "history a",
+        "history both",
+        "conflicts",
+        "diff main",
+        "prove b",
+        "find --bbox 0,0,3,3",
+        "find --where owner=b",
+        "attachment gate",
+    ];
+    let versions = commits.iter().map(String::as_str).chain(["main"]);
+    let reads =
+        versions.cartesian_product(of_a_version).map(|(version, command)| format!("{command} {version}"));
+    let shows = commits.iter().map(|commit| format!("show {commit}"));
+    for line in reads.chain(shows).chain(["held", "policy", "recovery"].map(String::from)) {
+        let [old, new] = ["depot", "new"]
+            .map(|depot| here.command(&format!("-C {depot} --json {line}")).output().unwrap());
+        assert_ne!(old.status.code(), Some(2), "{line}");
+        let said = |it: std::process::Output| (it.status.code(), String::from_utf8(it.stdout).unwrap());
+        assert_eq!(said(new), said(old), "{line}");
     }
 }
 

@@ -250,3 +250,23 @@ fn a_restored_depot_changes_the_policy_that_it_last_had_and_needs_no_confirming(
     assert_eq!(Vec::from_iter(depot.review().policy().unwrap().members), ["another", "contractor"]);
     van.sync(&serve(&depot, &[]).address).unwrap();
 }
+
+#[test]
+fn a_trial_policy_beside_the_running_depot_does_not_hold_up_a_real_restore() {
+    for is_running in [true, false] {
+        let fleet = Fleet::with_keys(1);
+        let van = fleet.van("van");
+        let backup = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap().dir().to_owned();
+        let (Fleet { depot, served, dir: _dir }, place) = (fleet, backup.with_file_name("depot-1"));
+        let (served, trial) = (is_running.then_some(served), backup.with_file_name("trial"));
+        copy_dir(&backup, &trial);
+        hold(&Replica::open(trial).unwrap(), "van");
+        drop((served, depot));
+        fs::remove_dir_all(&place).unwrap();
+        copy_dir(&backup, &place);
+
+        // Beside a depot that has stopped, the copy may have been the real one.
+        let synced = van.sync(&serve(&Replica::open(place).unwrap(), &[]).address);
+        assert_eq!(synced.is_ok(), is_running, "{synced:?}");
+    }
+}

@@ -283,6 +283,27 @@ fn a_new_recovery_keys_ruling_outranks_whatever_the_stolen_one_ruled() {
 }
 
 #[test]
+fn a_van_that_missed_a_ruling_gets_it_although_the_recovery_key_has_been_replaced() {
+    for reinstated in [&[][..], &["d2"]] {
+        let (fleet, [van, _, thief]) = with_a_thief();
+        ["depot-1"].iter().chain(reinstated).for_each(|name| thief.revoke(name).unwrap());
+        fleet.depot.apply_bundle(&bundle(&thief, Scope::Commits)[..]).unwrap();
+        fleet.depot.revoke("thief").unwrap();
+        fleet.depot.recover(&recovery_key(&fleet.depot), reinstated).unwrap();
+        let trusted = fleet.depot.create_recovery_key(fleet.dir.path().join("second"), true).unwrap();
+        let is_warned =
+            || fleet.depot.membership().unwrap().warnings.iter().any(|it| it.contains("ruling in force"));
+        assert_eq!((is_warned(), out(&fleet.depot)), (!reinstated.is_empty(), vec!["thief".to_owned()]));
+        if is_warned() {
+            fleet.depot.recover(&recovery_key(&fleet.depot), reinstated).unwrap();
+        }
+        van.trust_recovery_key(trusted, true).unwrap();
+        fleet.sync(&van);
+        assert!(out(&van) == ["thief"] && !is_warned());
+    }
+}
+
+#[test]
 fn a_new_van_heeds_the_ruling_of_a_recovery_key_that_has_been_replaced() {
     let fleet = Fleet::with_keys(1);
     let thief = fleet.join("d2", Role::Depot);

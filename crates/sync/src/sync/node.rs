@@ -84,6 +84,7 @@ pub struct Shared {
     pub(super) searching_for_damage: tokio::sync::Mutex<()>,
     /// Whether this is a copy of a depot that will be deleted after its sync, so that nobody may count on what it takes.
     pub(super) is_passing_copy: std::sync::atomic::AtomicBool,
+    pub(super) cache_check: super::attachments::CacheCheck,
     pub(super) vitals: Vitals,
     pub(super) sightings: Mutex<Sightings>,
     pub(super) recent_work: Mutex<RecentWork>,
@@ -158,6 +159,7 @@ impl Node {
             troubles: Mutex::default(),
             searching_for_damage: Default::default(),
             is_passing_copy: false.into(),
+            cache_check: Default::default(),
             vitals: Vitals::default(),
             sightings: Mutex::new(if is_brief { Sightings::default() } else { Sightings::read(replica)? }),
             recent_work: Mutex::default(),

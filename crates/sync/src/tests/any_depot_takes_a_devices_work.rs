@@ -238,7 +238,7 @@ fn a_passing_copy_cannot_say_that_its_original_lacks_a_ledger() {
     let (ledger, served) =
         (current(&fleet.depot.session().unwrap()).unwrap().mainline.ledger, serve(&second, &[]));
     assert!(tablet.sync(&served.address).unwrap().commits_stuck > 0);
-    copy.sync_from_copy(&served.address, std::sync::Arc::new(drop)).unwrap();
+    assert_eq!(copy.sync_from_copy(&served.address, std::sync::Arc::new(drop)).unwrap().commits_stuck, 0);
     let search =
         larch_core::replica::coverage::LedgerSearch { depot: &second, session: &second.session().unwrap() };
     assert!(!search.is_lost(ledger.hash()).unwrap());

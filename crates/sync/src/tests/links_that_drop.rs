@@ -534,3 +534,44 @@ fn a_device_leaves_a_path_that_cuts_every_call() {
         assert!(holds_within(20, || has(&device, "106-499")).await);
     });
 }
+
+#[test]
+fn a_cache_whose_ids_outlast_a_link_holds_up_neither_a_new_photo_nor_a_wait() {
+    let fleet = Fleet::with_keys(0);
+    let van = fleet.van("van-1");
+    (0..1100).for_each(|n| _ = home(&van).attach(key(n), &noise(n, 20)[..]).unwrap());
+    fleet.sync(&van);
+    let photo = home(&van).attach("photo", &noise(1, 1000)[..]).unwrap().0;
+    drop(fleet.served);
+    simulate(async {
+        let (paths, node) = ([Path::to(&running(&fleet.depot), Fate::CutAfter(60_000))], running(&van));
+        link_to_any(&node, &paths);
+        assert!(holds_within(30, || photos::has(&fleet.depot, &photo)).await);
+        // Once the check has ended, nothing is left to cut the link.
+        sleep(Duration::from_secs(30)).await;
+        assert!(paths[0].links.load(Relaxed) < 10, "{:?}", paths[0].links);
+    });
+}
+
+#[test]
+fn a_van_behind_a_neighbour_hears_what_two_depots_have_now() {
+    let fleet = Fleet::with_keys(1);
+    let (depots, [near, far]) = (depots_of(&fleet, 2), ["van-1", "van-2"].map(|name| fleet.van(name)));
+    fleet.sync(&depots[1]);
+    fleet.sync(&near);
+    let commit = commit_edit(&home(&far), Edit::put("lot", "orchard"));
+    fleet.sync(&far);
+    drop(fleet.served);
+    let is_on_two_depots = |van: &Replica| {
+        let session = van.session().unwrap();
+        let mirrored = larch_core::replica::on_two_depots(&session, &van.roster(&session).unwrap());
+        mirrored.unwrap().has_merged(&session, commit).unwrap()
+    };
+    simulate(async {
+        let (nodes, near) = (linked_together(&depots), running(&near));
+        stay_linked(&running(&far), &near);
+        sleep(Duration::from_secs(20)).await;
+        stay_linked(&near, &nodes[0]);
+        assert!(holds_within(30, || is_on_two_depots(&far)).await);
+    });
+}

@@ -115,6 +115,13 @@ impl Replica {
             {
                 warnings.push(warning?);
             }
+            if roster.ruling().is_some_and(|it| Some(it.key()) != roster.recovery_key()) {
+                warnings.push(
+                    "The ruling in force is an earlier recovery key's, so members that have not heard it never will. \
+                     Run `larch recover` with the new key, and `--reinstate` whoever should stay in"
+                        .into(),
+                );
+            }
             if roster.recovery_key().is_none() {
                 warnings.push(
                     "This depot trusts no recovery key; `larch recovery --help` says how to get one".into(),

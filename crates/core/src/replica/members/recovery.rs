@@ -84,6 +84,7 @@ impl Replica {
 
     /// On a depot, makes a recovery key, writes its secret to the new file `key_file`, and
     /// [trusts](Replica::trust_recovery_key) it. Returns its public half. Keep the file on no server.
+    /// It repeats the ruling of the key that it replaces, unless that had reinstated other members.
     pub fn create_recovery_key(&self, key_file: impl AsRef<Path>, replace: bool) -> Result<PublicKey> {
         self.require_depot()?;
         self.recall_revocations()?;
@@ -97,7 +98,24 @@ impl Replica {
         let key = RecoveryKey::new(self.fleet(), (self.environment().random)());
         writeln!(file, "{key}")?;
         larch_store::sync_in_place(file, path)?;
-        self.name_recovery_key(key.public(), Some(path)).map(|()| key.public())
+        self.name_recovery_key(key.public(), Some(path))?;
+        self.repeat_ruling(&key).map(|()| key.public())
+    }
+
+    /// A replica that trusts the `new` key takes no ruling of the old one. That key may have been stolen, so only the
+    /// operator can say which members to reinstate again.
+    fn repeat_ruling(&self, new: &RecoveryKey) -> Result<()> {
+        if self.roster(&self.session()?)?.ruling().is_none() {
+            return Ok(());
+        }
+        let repeat = |session: &Session, roster: &Roster, _: &mut Batch| {
+            let own = self.identity(session)?.certificate;
+            let (ruling, mut after) = (roster.rule(new, &own, &BTreeSet::new(), self.now())?, roster.clone());
+            after.learn(ruling.clone())?;
+            let is_same = roster.members().all(|it| it.revoked == after.is_revoked(&it.certificate.key()));
+            Ok(Vec::from_iter((is_same && roster.standing(&own).is_ok()).then_some(ruling)))
+        };
+        self.add_facts(repeat).map(drop)
     }
 
     /// Makes this replica heed the rulings of `key`. Vans take the key by themselves once every depot has done

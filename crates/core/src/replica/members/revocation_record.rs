@@ -3,6 +3,7 @@
 //! The record is a file beside the directory, and only grows. A restored depot reads its original's too. Only the very
 //! file that its original kept is sure to lack nothing, so without that the depot [holds its peers off](super::hold).
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::io;
@@ -12,7 +13,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use itertools::Itertools;
 use larch_records::encoding::{decode_start, digest, encode};
-use larch_store::{Access, Batch, Session};
+use larch_store::{Access, Batch, Session, Store};
 use larch_trust::{Certificate, Fact, FactId, PublicKey, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -69,11 +70,13 @@ impl Contents {
     }
 
     /// Whether it lacks a fact that its writer would have recorded. Earlier releases recorded fewer kinds.
-    fn is_behind(&self, roster: &Roster) -> bool {
+    /// A writer that `is_served` is the real depot, so a copy's decisions are only a trial's.
+    fn is_behind(&self, roster: &Roster, is_served: impl Fn() -> bool) -> bool {
         let has_decisions = self.facts.iter().any(|(fact, _)| matches!(fact, Fact::Decided(_)));
+        let is_served = LazyCell::new(is_served);
         self.lacking(roster).into_iter().any(|fact| match fact {
             Fact::Endorsed(_) | Fact::Admitted(_) => false,
-            Fact::Decided(_) => has_decisions,
+            Fact::Decided(_) => has_decisions && !*is_served,
             Fact::Revoked(_) | Fact::Ruled(_) | Fact::Adopted(_) => true,
         })
     }
@@ -309,7 +312,9 @@ impl Replica {
         kept.files.retain(|(path, _)| {
             let is_current = |path: &Path| {
                 let contents = self.read_record(path, roster);
-                let Some(end) = contents.end.filter(|_| contents.is_behind(roster)) else {
+                let Some(end) =
+                    contents.end.filter(|_| contents.is_behind(roster, || self.is_served_beside(path)))
+                else {
                     return true;
                 };
                 self.append(path, OUT_OF_DATE, end).is_err()
@@ -346,8 +351,19 @@ impl Replica {
     /// Named after the directory, so that a copy which is tried out elsewhere never writes to its original's.
     fn record_path(&self) -> PathBuf {
         let mut path = self.dir().canonicalize().unwrap_or_else(|_| self.dir().into()).into_os_string();
-        path.push(format!("-{:.8}.revocations", self.fleet()));
+        path.push(self.record_suffix());
         path.into()
+    }
+
+    fn record_suffix(&self) -> String {
+        format!("-{:.8}.revocations", self.fleet())
+    }
+
+    /// Whether a server is running in the directory that keeps that `record`.
+    fn is_served_beside(&self, record: &Path) -> bool {
+        let dir = record.to_str().and_then(|it| it.strip_suffix(&self.record_suffix()));
+        let store = dir.and_then(|it| Store::open_as_seed(self.environment().disk.clone(), it.as_ref()).ok());
+        store.is_some_and(|store| matches!(Lock::Serve.try_take(&store), Ok(None)))
     }
 
     fn file_at(&self, path: &Path) -> Option<InodeAndBirth> {

@@ -116,16 +116,31 @@ impl Porter<'_> {
         self.onward().iter().all(|other| rank(other) <= own)
     }
 
-    /// Goes once through what is owed. Unless `asks_all`, it skips what a depot is known to have. True if it sent any.
+    /// Sends what is owed. Unless `asks_all`, it skips what a depot is known to have. True if it sent any.
     pub(super) async fn give(self, peer: &Arc<Peer>, asks_all: bool) -> Result<bool> {
-        let (waits, are_depots) = (self.0.view().tickets.taken(), self.are_depots(peer));
-        let (mut after, mut has_given, mut has_all_words, mut obstacle) = (None, false, true, None);
+        let waits = self.0.view().tickets.taken();
+        let (mut has_given, mut is_checked) = (false, true);
         // A depot may have lost what it once confirmed, so each link and each wait asks about that again.
-        if asks_all && !are_depots && *peer.attachments.checked_after_waits.lock() != Some(waits) {
+        if asks_all && !self.are_depots(peer) && *peer.attachments.checked_after_waits.lock() != Some(waits) {
             peer.attachments.carried.lock().clear();
-            has_all_words = self.check(peer).await?;
-            *peer.attachments.checked_after_waits.lock() = has_all_words.then_some(waits);
+            // Checking a large cache can outlast a link, so new files go first.
+            if self.read(|it| it.page(&[Place::Cached], None, PAGE)).await?.len() == PAGE {
+                has_given = Box::pin(self.go_through_owed(peer, false, 0)).await?;
+            }
+            let resumed = (*self.0.cache_check.lock()).filter(|it| it.0 == waits).map(|it| it.1);
+            let on_page = |last| *self.0.cache_check.lock() = Some((waits, last));
+            is_checked = self.check_after(peer, resumed, on_page).await?;
+            *self.0.cache_check.lock() = None;
+            // The depot may have been restored between the two links.
+            *peer.attachments.checked_after_waits.lock() = (is_checked && resumed.is_none()).then_some(waits);
         }
+        Ok(self.go_through_owed(peer, asks_all, if is_checked { waits } else { 0 }).await? || has_given)
+    }
+
+    /// The rest of what is here has been confirmed since so many `waits` had begun.
+    async fn go_through_owed(self, peer: &Arc<Peer>, asks_all: bool, waits: u64) -> Result<bool> {
+        let are_depots = self.are_depots(peer);
+        let (mut after, mut has_given, mut has_all_words, mut obstacle) = (None, false, true, None);
         let was_cut_short = AtomicBool::new(false);
         loop {
             let newcomers = Newcomers::after(&self.0.view());
@@ -308,9 +323,14 @@ impl Porter<'_> {
     /// Asks whether the depots still have what is not owed to them. What they have lost is owed, however it came here.
     /// False if some question had no answer.
     pub(super) async fn check(self, peer: &Peer) -> Result<bool> {
+        self.check_after(peer, None, drop).await
+    }
+
+    /// `on_page` is told the last id of each page that has been answered for.
+    async fn check_after(self, peer: &Peer, mut after: Option<Id>, on_page: impl Fn(Id)) -> Result<bool> {
         let (are_depots, key) = (self.are_depots(peer), peer.certificate.key());
         let partner = self.read(move |it| it.namesakes(key)).await?;
-        let (place, mut after) = (if are_depots { Place::Kept } else { Place::Cached }, None);
+        let place = if are_depots { Place::Kept } else { Place::Cached };
         loop {
             let mut page = self.read(move |it| it.page(&[place], after, PAGE)).await?;
             let Some(&(last, _)) = page.last() else { return Ok(true) };
@@ -323,6 +343,7 @@ impl Porter<'_> {
             if !ids.is_empty() && self.hear_standing(peer, ids).await?.is_none() {
                 return Ok(false);
             }
+            on_page(last);
         }
     }
 }

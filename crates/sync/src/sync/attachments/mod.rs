@@ -66,6 +66,9 @@ impl AttachmentLink {
     }
 }
 
+/// Where a van's check of its cache was when its link broke, and how many waits had begun before that check did.
+pub type CacheCheck = Mutex<Option<(u64, Id)>>;
+
 /// A node, at its work on attachments.
 #[derive(Clone, Copy)]
 pub(in crate::sync) struct Porter<'a>(&'a Node);

@@ -41,7 +41,7 @@ impl Depot {
         let holds = telling.view.holds.values();
         let carried = holds.clone().filter(|hold| telling.told.offers.contains(&hold.commit));
         telling.holds(HeardHolds::for_van(telling.peer.name(), carried.chain(holds)));
-        telling.mirrored_word();
+        telling.mirrored_word(false);
         telling.sought(&self.search.lock().sought);
         telling.vouchers(&self.streams.beyond(telling.view.published_commits()));
         // A van gets other crews' work through mainline.

@@ -1,6 +1,7 @@
 //! A depot's side of a one-off `sync`, as the caller and as the server.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larch_core::replica::commits::Gate;
@@ -21,6 +22,7 @@ const STILL_READY_EVERY: Duration = Duration::from_secs(20);
 impl Depot {
     /// Says how many commits cannot merge, although another depot has given all that it has.
     pub(in crate::sync) async fn sync_with(&self, peer: &Peer) -> Result<usize> {
+        let brought = self.is_passing_copy.load(Relaxed).then(|| self.view());
         self.begin_sync(peer).await?;
         self.seek_ledgers(peer).await;
         self.round(peer).await?;
@@ -31,7 +33,7 @@ impl Depot {
         }
         Box::pin(self.hand_over_ledgers(peer)).await?;
         self.update_branch(true).await?;
-        let stuck = if peer.is_depot() { self.count_stuck(peer).await? } else { 0 };
+        let stuck = if peer.is_depot() { self.count_stuck(peer, brought.as_deref()).await? } else { 0 };
         self.forget_senders_that_lack().await;
         // A server merges in step with the other depots, which this process cannot see.
         if !self.work(|node| node.replica.attachments().is_served()).await?
@@ -47,14 +49,16 @@ impl Depot {
         Ok(stuck)
     }
 
-    async fn count_stuck(&self, depot: &Peer) -> Result<usize> {
+    /// A passing copy answers only for the commits that it has `brought`.
+    async fn count_stuck(&self, depot: &Peer, brought: Option<&View>) -> Result<usize> {
         let waiting = || {
             self.work(|node| {
                 let waiting = inbox(&Gate::review(&node.replica)?.0)?.waiting;
                 Ok::<_, Error>(BTreeSet::from_iter(waiting.iter().map(|(held, _)| held.id)))
             })
         };
-        let earlier = waiting().await?;
+        let mut earlier = waiting().await?;
+        earlier.retain(|id| brought.is_none_or(|view| view.inbox.contains_key(id)));
         if earlier.is_empty() {
             return Ok(0);
         }

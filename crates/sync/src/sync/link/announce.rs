@@ -61,13 +61,13 @@ impl Telling<'_> {
         }
     }
 
-    pub fn mirrored_word(&mut self) {
-        let is_due = |word: &_| {
-            self.told.mirrored.is_none_or(|(old, at)| old != *word && at.elapsed() > MIRRORED_EVERY)
-        };
+    /// A word that `may_be_old` does not hold the next one back.
+    pub fn mirrored_word(&mut self, may_be_old: bool) {
+        let due = Instant::now() + if may_be_old { Duration::ZERO } else { MIRRORED_EVERY };
+        let is_due =
+            |word: &_| self.told.mirrored.is_none_or(|(old, due)| old != *word && Instant::now() >= due);
         self.news.mirrored_word = self.view.mirrored.filter(is_due);
-        self.told.mirrored =
-            self.news.mirrored_word.map(|word| (word, Instant::now())).or(self.told.mirrored);
+        self.told.mirrored = self.news.mirrored_word.map(|word| (word, due)).or(self.told.mirrored);
     }
 
     pub fn sought(&mut self, sought: &BTreeSet<CommitId>) {

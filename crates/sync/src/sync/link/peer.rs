@@ -142,6 +142,7 @@ pub struct Told {
     pub coming: Vec<Step>,
     pub last_voucher: Option<Voucher>,
     pub distance: Option<u8>,
+    /// With the time from which another may be told.
     pub mirrored: Option<(Mirrored, Instant)>,
     pub fresh_starts: larch_core::replica::review::FreshStarts,
     pub holds: larch_core::replica::review::HeardHolds,

@@ -47,7 +47,8 @@ impl Van {
         {
             telling.vouchers(&self.follower().vouchers_in_hand());
         }
-        telling.mirrored_word();
+        // A van's first word is the one that it had stored, and its depot is about to tell it a later one.
+        telling.mirrored_word(telling.told.news_sent == 0);
         telling.sought(&self.search.lock().sought);
         // Behind a lasting way to a depot, the peer hears the list as it changes, and need not store it.
         telling.sought_hops(self.is_brief || van.is_brief || distance >= UNREACHED);
