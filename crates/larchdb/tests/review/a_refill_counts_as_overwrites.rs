@@ -62,3 +62,18 @@ fn the_parts_of_a_refill_count_together_and_with_the_days_other_edits() {
         assert_eq!(!held(&fleet.depot).is_empty(), is_held, "{second_part:?}");
     }
 }
+
+#[test]
+fn the_commit_that_first_added_the_records_is_no_refill() {
+    let (fleet, van) = strict_fleet();
+    edit(&van, 200..250, "surveyed");
+    fleet.sync(&van);
+    let other = fleet.van("other");
+    delete(&other, 200..250);
+    let wipe = fleet.sync(&other).held[0].commit;
+    fleet.depot.accept(&[wipe]).unwrap();
+    revert(&fleet.depot, wipe);
+    fleet.sync(&van);
+    edit(&van, 200..201, "corrected");
+    assert_eq!(fleet.sync(&van).held, []);
+}

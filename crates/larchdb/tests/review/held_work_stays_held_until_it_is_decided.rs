@@ -98,6 +98,27 @@ fn vans_bring_an_acceptance_back_to_a_restored_depot_though_another_has_been_rev
 }
 
 #[test]
+fn no_depot_warns_of_a_commit_that_was_accepted_before_its_hold_was_heard_of() {
+    let (fleet, van, _) = wary_fleet();
+    let second = fleet.join("depot-2", Role::Depot);
+    let wipes = [0..45, 45..90].map(|keys| {
+        delete(&van, keys);
+        commit(&van)
+    });
+    [&fleet.depot, &second].into_iter().for_each(|depot| send(&van, depot));
+    second.accept(&wipes[..1]).unwrap();
+    fleet.depot.accept(&wipes).unwrap();
+    (0..2).for_each(|_| drop(fleet.sync(&second)));
+    for depot in [&fleet.depot, &second] {
+        let warnings = depot.membership().unwrap().warnings;
+        assert!(
+            held(depot).is_empty() && warnings.iter().all(|it| !it.contains("larch accept")),
+            "{warnings:?}"
+        );
+    }
+}
+
+#[test]
 fn an_eased_policy_does_not_overtake_a_rejection() {
     for is_rejected in [false, true] {
         let (fleet, second, wipe) = held_at_two_depots();

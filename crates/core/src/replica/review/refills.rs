@@ -32,7 +32,8 @@ impl Evidence<'_> {
     }
 }
 
-/// Operators' merged reverts that have brought records back, and that some commit with new keys had not seen.
+/// Operators' merged reverts that have brought records back, where neither the revert nor some commit with new keys had seen
+/// the other.
 pub(super) struct MissedReverts(BTreeMap<CommitId, HeldCommit>);
 
 impl MissedReverts {
@@ -45,6 +46,7 @@ impl MissedReverts {
                     && !sight.has_merged(held.ledger, id)?
                     && let Some(revert) = COMMITS.if_here(sight.session, &id)?
                     && revert.commit.certificate.role() == Role::Depot
+                    && !sight.saw(id, held.id)?
                 {
                     missed.insert(id, revert);
                 }

@@ -102,19 +102,18 @@ impl SignedHold {
         SignedHold::add_all(depot, &commits.into_iter().map(|id| (id, SignedHold::Overtaken)).collect_vec())
     }
 
-    /// Records an operator's acceptance of those `commits` that any depot has held.
-    ///
-    /// Once a depot's key is revoked, no van's ledger shows a restored depot what it had let through. So every member then
-    /// keeps the decision, for the first few of the commits that were `held` here.
+    /// Records an operator's acceptance of those `commits` that any depot has signed a hold for, and of the first few that
+    /// were `held` here. Another depot may have signed a hold of one of those, and would warn that nobody had accepted it.
     pub fn sign_acceptance(depot: &Replica, commits: &[CommitId], held: &[CommitId]) -> Result<()> {
         let roster = depot.roster(&depot.session()?)?;
-        let told = if roster.revoked_depots().is_empty() { 0 } else { held.len().min(MOST_TOLD) };
+        // Once a depot's key is revoked, no van's ledger shows a restored depot what it had let through.
+        let audience = if roster.revoked_depots().is_empty() { Audience::Depots } else { Audience::Everyone };
         let mut due = Vec::new();
         for &id in commits {
             let signed = SignedHold::about(&roster, id);
-            match held[..told].contains(&id) {
+            match held.iter().take(MOST_TOLD).contains(&id) {
                 _ if signed.contains(&SignedHold::Accepted) => {}
-                true => due.push((id, Audience::Everyone)),
+                true => due.push((id, audience)),
                 false => due.extend((!signed.is_empty()).then_some((id, Audience::Depots))),
             }
         }
