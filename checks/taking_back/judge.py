@@ -23,6 +23,7 @@ class Write:
     saw: frozenset["Write"] = frozenset()
     trail: tuple["Write", ...] = ()  # The author's unmerged writes to the key.
     split: tuple[str, ...] = ()  # All the keys of its `supersede`.
+    uncovers: str = ""  # The commit to whose earlier save an `undo` went back.
 
     def put_backs(self) -> list[tuple["Write", ...]]:
         return [self.trail[at:] for at, w in enumerate(self.trail) if w.old == self.value]
@@ -43,6 +44,18 @@ class Judge:
             split = {x for x in self.writes if w.split and (x.commit, x.save) == (w.commit, w.save)}
             self.named |= {w} if split <= set(asked) else set()
             self.vague |= split - self.named if not split <= set(asked) else set()
+
+    def name_undos(self, asked: list[Write], merged: set[str]) -> set[str]:
+        """A revert also takes an undo's write of a save that it names. Gives the commits that have those."""
+        found = set[str]()
+        for w in [w for w in self.writes if w.uncovers and w.commit in merged]:
+            saves = [x for x in asked if (x.commit, x.key) == (w.uncovers, w.key)]
+            if saves and sum((x.commit, x.key) == (w.commit, w.key) for x in self.writes) == 1:
+                is_sure = not any(x.put_backs() or x in self.named | self.vague for x in [*saves, w])
+                (self.named if is_sure else self.vague).add(w)
+                self.reverted.add(w)
+                found.add(w.commit)
+        return found
 
     def propose(self, span: list[Write], keys: int, only_deletions: bool) -> bool:
         """Rules 1 and 3. Goes by a dry run's span and counts, and says whether those were enough."""

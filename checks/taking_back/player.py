@@ -183,7 +183,9 @@ class Player:
                 put_back = [key for key in edits if then[key] != now[key]]
                 self.note_save(step, {key: edits.pop(key) for key in put_back}, shown)
                 self.note_commit(step.who, made)
-            self.note_save(step, edits, shown)
+            earlier = {(w.key, w.value) for w in self.unmerged[step.who] if w.commit == undone[0].commit}
+            for w in self.note_save(step, edits, shown):
+                w.uncovers = undone[0].commit * ((w.key, w.value) in earlier)
 
     def back_up(self, _: Step) -> None:
         if self.depots[1:] and not self.was_apart:
@@ -337,7 +339,8 @@ class Player:
             self.judge.pick(first, new)
         elif verb == "revert":
             told = branch.revert_some(target, prefix=prefix, dry_run=True)
-            if branch.revert_some(target, prefix=prefix) != told or set(told.commits) - {target}:
+            chosen = {self.ids[it] for it in {first, *self.judge.name_undos(asked, self.merged)}}
+            if branch.revert_some(target, prefix=prefix) != told or set(told.commits) - chosen:
                 raise BreachError("1: the dry run misleads", "", str(told))
             self.judge.name(
                 [w for w in asked if told.commits and not (told.kept_withdrawals and w.put_backs())]

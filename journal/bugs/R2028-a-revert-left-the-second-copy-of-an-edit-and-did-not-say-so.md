@@ -4,8 +4,10 @@
 
 **How it showed.** A device of 0.3 had saved an edit twice. `revert --key` exited with 0, and the key read as before.
 
-**Cause.** Nothing links the two commits, so a revert takes only the one that it names.
+**Cause.** The second commit names the first as its original. But a depot carried a revert over to the other only if it was of one whole commit. We first thought that nothing linked the two.
 
-**Fix.** A narrowed revert counts the keys that still show what it withdrew, and says to revert the other commit too. It does not guess that two equal edits are one.
+**Fix.** Any other revert names the equal writes of the merged copy itself. It also counts the keys that still show what it withdrew, since unrelated commits can make the same edit.
 
-**Test.** `a_revert_says_when_another_commit_has_the_same_edit` in `crates/larchdb/tests/review/a_decision_names_its_writes.rs`.
+**Open.** A rejection takes only the held copy, and a copy that arrives after a narrowed revert stays.
+
+**Test.** `a_narrowed_revert_takes_both_copies_of_an_edit_that_was_saved_again_under_0_3` in `crates/larchdb/tests/devices/a_devices_commit_keeps_one_id.rs`, and `a_revert_says_when_another_commit_has_the_same_edit` in `crates/larchdb/tests/review/a_decision_names_its_writes.rs`.

@@ -16,4 +16,7 @@
 
 **Fix, in part.** If neither depot has merged the work, it stays held, as before. Otherwise no depot can keep it out. A depot that finds a rejection late counts the writes that stand only because of the rejections. If they pass a limit, it signs that, and every depot's `status` says what to revert until an operator accepts the rejection.
 
+**Why no more is possible.** Each depot must merge what its operator lets through while it is cut off, and depots with the same commits must have the same mainline. Each key ends with its last write that no decision names, which here is the wipe.
+So the end is fixed once both have decided. Only a refusal beforehand could change it, and each decision alone is within the limits. Larch would have to refuse every `accept` or `reject` that leaves a replaced save unnamed, in any fleet with two depots.
+
 **Test.** `crates/larchdb/tests/review/rejections_made_apart_are_judged_together.rs`. Its last test asks that the wipe reach no mainline, and is expected to fail.

@@ -1,6 +1,6 @@
 //! What a commit says of a key besides its old state and its new one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use larch_records::encoding::{decode, encode};
@@ -57,6 +57,13 @@ impl Mark {
     pub fn withdrawing(named: impl IntoIterator<Item = (CommitId, Vec<u32>)>) -> Mark {
         let (targets, saves): (_, Vec<_>) = named.into_iter().unzip();
         if saves.iter().all(Vec::is_empty) { Mark::Withdraw(targets) } else { Mark::Omit(targets, saves) }
+    }
+
+    /// A withdrawal that takes every save of `target` too.
+    #[doc(hidden)]
+    pub fn also_withdrawing(&self, target: CommitId) -> Mark {
+        let named = self.targets().iter().map(|&id| (id, self.saves_listed(id).to_vec()));
+        Mark::withdrawing(BTreeMap::from_iter(named.chain([(target, Vec::new())])))
     }
 
     /// The saves that it lists for `target`. There are none unless it is an [`Omit`](Mark::Omit).

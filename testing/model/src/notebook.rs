@@ -42,6 +42,8 @@ pub struct Notebook {
     pub imports_fields: bool,
     /// So does the commit of that step's edits which other work had made too.
     pub agreeing: Option<CommitId>,
+    /// The keys that an undo has taken back to an earlier save of a commit, since the last seal.
+    pub uncovered: BTreeMap<&'static str, Uncovered>,
     /// What `undo` would take back, as far as the crew can be sure. The newest is last.
     pub moves: Vec<Move>,
     /// The commits that were sealed on this branch, on this disk or on one that it was copied from.
@@ -59,6 +61,14 @@ pub struct Start {
     pub mainline: MainlineId,
     pub sight: Sight,
     pub sealed: Contents,
+}
+
+#[derive(Clone)]
+pub struct Uncovered {
+    pub commit: CommitId,
+    pub value: Sides,
+    /// False if the value may also be a later save's, or from before the commit.
+    pub is_sure: bool,
 }
 
 pub type Rows = BTreeMap<&'static str, Value>;
@@ -127,6 +137,7 @@ impl Notebook {
             is_copied: false,
             imported: Vec::new(),
             unmerged: Commits::new(),
+            uncovered: BTreeMap::new(),
             moves: Vec::new(),
             made: Commits::new(),
             brought: Commits::new(),
@@ -151,7 +162,9 @@ impl Notebook {
     pub fn save(&mut self, key: &'static str, written: Sides) {
         let before = self.shows(key).clone();
         self.stint.save(key.as_bytes(), &self.sealed[key], &before, &written);
-        self.saves.insert(key, written);
+        if self.saves.insert(key, written).is_some() {
+            self.uncovered.entry(key).and_modify(|it| it.is_sure = false);
+        }
     }
     /// A save that `undo` can take back.
     pub fn save_as_move(&mut self, changes: Vec<Changed>) {

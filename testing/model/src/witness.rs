@@ -116,7 +116,8 @@ impl Witness {
             self.oracle.record_stint(first, std::mem::take(&mut notebook.stint), &first_sight);
         }
         let imported = std::mem::take(&mut notebook.imported);
-        let committed = std::mem::take(&mut notebook.committed);
+        let (committed, uncovered) =
+            (std::mem::take(&mut notebook.committed), std::mem::take(&mut notebook.uncovered));
         let cancelling = std::mem::take(&mut notebook.cancelling);
         // A report holds no deed, even if it reaches the branch together with the commit that does.
         let carriers = made.iter().copied().filter(|id| !is_report(id));
@@ -167,8 +168,13 @@ impl Witness {
                 let mut edits = imported.iter().filter(|it| it.key == deed.key).flat_map(Deed::cells);
                 let (key, is_imported) =
                     (deed.key.clone(), edits.any(|cell| cell.0 < FIELDS && deed.cells().contains(&cell)));
+                let undone = uncovered.get(known_key(&key)).filter(|it| it.value == deed.written);
+                let is_plain = deed.intent == Intent::Put;
                 self.oracle.record(occasion, deed, held);
                 self.oracle.set_imported(commit, &key, is_imported);
+                undone.inspect(|it| {
+                    self.oracle.set_uncovering(commit, &key, it.commit, it.is_sure && is_plain)
+                });
             }
             notebook.sight.pending.insert(commit);
         }

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use itertools::Itertools;
-use larch_history::saves::{CarriesSaves, Extent, Heading, Saves, Stretch};
+use larch_history::saves::{CarriesSaves, Extent, Heading, Note, Saves, Stretch};
 use larch_history::{BranchHead, Change, HeldCommit, Version};
 use larch_store::{Batch, Session};
 use larch_tree::{KeyRange, Tree};
@@ -154,6 +154,19 @@ impl HeadEdit<'_> {
         };
         if let Some(open) = unless_damaged(shorter())? {
             (self.recorder.open, self.recorder.logged) = (open, rest);
+        }
+        Ok(())
+    }
+
+    /// Logs a save with that `message`, which is about to make `after` the working version of a branch that has no saves.
+    /// It is no move.
+    pub(super) fn log_first_save(&mut self, after: Version, message: String) -> Result<()> {
+        self.log_other_writes()?;
+        if self.recorder.open.is_none() && after != self.head.working && self.replica.role() != Role::Depot {
+            let (time, note) = (self.replica.now(), Note { message: Some(message), ..Note::default() });
+            let saves = Saves::first(&self.session, Heading { time, note: Some(note) })?;
+            self.recorder.open = Some(OpenSaves { first_time: time, saves, ..OpenSaves::default() });
+            self.recorder.logged = Change { after, ..unsealed(&self.head) };
         }
         Ok(())
     }

@@ -317,25 +317,43 @@ fn a_van_that_becomes_full_keeps_its_footed_commit() {
     eventually("it has the footing too", || van.show(&footing).unwrap().base().is_some());
 }
 
-/// `history.sh`, beside the stored fleet, shows how it was made.
-#[test]
-fn a_device_that_saved_again_under_0_3_loses_nothing_by_its_upgrade() {
+/// The depot and the tablet of a stored fleet, once all its work has merged. `history.sh`, beside it, shows how it was made.
+fn upgraded_from_0_3(dir: &Path, sync: impl Fn(&Replica, &Replica) -> bool) -> [Replica; 2] {
     const A_DAY_AFTER: u64 = 1_799_560_000;
     let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/devices-under-0.3");
+    let [depot, tablet, van] = ["depot", "tablet", "van"].map(|name| {
+        copy_dir(&stored.join(name), &dir.join(name));
+        let environment = Environment { clock: Arc::new(|| A_DAY_AFTER), ..Environment::default() };
+        Replica::open_in(environment, &dir.join(name)).unwrap()
+    });
+    depot.confirm_members().unwrap();
+    // The van's work waits for the commit that the tablet saved again.
+    assert!(by_link(&van, &depot));
+    home(&tablet).merge("draft").unwrap();
+    assert!((0..2).any(|_| !sync(&tablet, &depot)));
+    assert!(!by_link(&van, &depot));
+    [depot, tablet]
+}
+
+#[test]
+fn a_narrowed_revert_takes_both_copies_of_an_edit_that_was_saved_again_under_0_3() {
+    for copy in 0..2 {
+        let dir = tempfile::tempdir().unwrap();
+        let [depot, _] = upgraded_from_0_3(dir.path(), by_link);
+        let mut copies = main_of(&depot).history("1-sent").unwrap().writes;
+        copies.retain(|it| it.entry.summary.author == "tablet");
+        let (commit, range) = (Some(copies[copy].entry.id.short()), larchdb::KeyRange::prefix(b"1-sent"));
+        let which = larchdb::Reverting { commit, range, ..Default::default() };
+        assert_eq!(home(&depot).revert_some(&which).unwrap().commits.len(), 2);
+        assert_eq!(text(&main_of(&depot), "1-sent").unwrap(), "old");
+    }
+}
+
+#[test]
+fn a_device_that_saved_again_under_0_3_loses_nothing_by_its_upgrade() {
     for sync in ROUTES {
         let dir = tempfile::tempdir().unwrap();
-        let [depot, tablet, van] = ["depot", "tablet", "van"].map(|name| {
-            copy_dir(&stored.join(name), &dir.path().join(name));
-            let environment = Environment { clock: Arc::new(|| A_DAY_AFTER), ..Environment::default() };
-            Replica::open_in(environment, &dir.path().join(name)).unwrap()
-        });
-        depot.confirm_members().unwrap();
-        // The van's work waits for the commit that the tablet saved again.
-        assert!(by_link(&van, &depot));
-        home(&tablet).merge("draft").unwrap();
-        assert!((0..2).any(|_| !sync(&tablet, &depot)));
-        assert!(!by_link(&van, &depot));
-
+        let [depot, tablet] = upgraded_from_0_3(dir.path(), sync);
         let mut all = states(&main_of(&depot));
         assert_eq!(all.remove(&b"1-reverted"[..]).unwrap(), [Some("old".into())]);
         // The fixture is a copy, whose open saves are doubted.

@@ -395,6 +395,33 @@ fn a_depot_that_cannot_revert_its_own_put_back_names_the_pick_that_restores_the_
 }
 
 #[test]
+fn a_revert_takes_the_saves_that_an_undo_uncovered_but_no_value_that_was_typed_again() {
+    for (is_on_van, is_sent) in [(false, true), (true, true), (true, false)] {
+        let (fleet, van, _) = wary_fleet();
+        let keys = [1, 2, 3, 200];
+        home(&van).save(keys.map(|n| Edit::put(key(n), "ocean"))).unwrap();
+        home(&van).save(keys.map(|n| Edit::delete(key(n)))).unwrap();
+        let id = commit(&van);
+        home(&van).undo().unwrap();
+        edit(&van, 2..3, "desert");
+        edit(&van, 2..3, "ocean");
+        is_sent.then(|| fleet.sync(&van));
+
+        let branch = home(if is_on_van { &van } else { &fleet.depot });
+        let except = [key(3).into()].into();
+        let which = Reverting { except, saves: "0-1".parse().ok(), list_writes: true, ..of_commit(id) };
+        let listed = branch.revert_some(&which).unwrap().writes.into_iter().filter(|it| it.commit != id);
+        assert_eq!(listed.map(|it| it.key).collect_vec(), [key(1), key(200)]);
+        fleet.sync(&van);
+        let left = [vec!["value 1"], vec!["ocean"], vec!["ocean"], vec![]];
+        assert_eq!(keys.map(|n| sides(&fleet.depot, n)), left, "{is_on_van} {is_sent}");
+        branch.revert(&id.short()).unwrap();
+        fleet.sync(&van);
+        assert_eq!([2, 3].map(|n| sides(&fleet.depot, n)), [["ocean"], ["value 3"]], "{is_on_van} {is_sent}");
+    }
+}
+
+#[test]
 fn a_pick_overwrites_no_correction_that_was_a_put_back() {
     let (fleet, van, _) = wary_fleet();
     edit(&van, 1..3, "ocean");

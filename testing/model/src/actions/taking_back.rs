@@ -7,7 +7,7 @@ use super::Scene;
 use super::refusals::Cause;
 use super::scene::known_key;
 use super::writing::follow;
-use crate::notebook::{Changed, Move, Notebook, Seal};
+use crate::notebook::{Changed, KEYS, Move, Notebook, Seal, Uncovered};
 use crate::oracle::{Deed, Intent, Merge, cancellations, repeat};
 use crate::violation::Checked;
 use crate::witness::sight_of;
@@ -93,7 +93,7 @@ fn undo_sealed(
 ) -> Checked {
     let notebook = scene.notebook().clone();
     let (pending, oracle) = (&notebook.sight.pending, &scene.fleet.witness.oracle);
-    let (mut deeds, mut afresh) = (Vec::new(), Vec::new());
+    let (mut deeds, mut afresh, mut uncovered) = (Vec::new(), Vec::new(), Vec::new());
     for Changed { key, before, after } in changes {
         let goes_too_far =
             commit.is_some_and(|id| oracle.is_continued(id, key.as_bytes(), &(pending - &notebook.made)));
@@ -106,13 +106,22 @@ fn undo_sealed(
             Some((id, Some(false))) => (Intent::Undo(id), before),
             Some((_, None)) => (Intent::Unknown(None), Sides::from(&undone.state(key)?)),
             // A withdrawal is final, so what a put-back took is written afresh.
-            Some((_, Some(true))) | None => {
+            first @ (Some((_, Some(true))) | None) => {
+                uncovered.extend(commit.map(|commit| {
+                    let is_sure = first.is_none()
+                        && restated.is_none()
+                        && !oracle.may_take_back(commit, key.as_bytes());
+                    (key, Uncovered { commit, value: before.clone(), is_sure })
+                }));
                 afresh.push(Deed { key: key.into(), intent: Intent::Put, shown: after, written: before });
                 continue;
             }
         };
         deeds.push(Deed { key: key.into(), intent, shown: notebook.shows(key).clone(), written });
     }
+    // A depot's commits do not list their saves.
+    uncovered.retain(|_| !scene.machine().is_depot());
+    scene.notebook().uncovered.extend(uncovered);
     if deeds.is_empty() && restated.is_none() {
         return follow(scene, undone, &afresh).map(drop);
     }
@@ -147,6 +156,12 @@ pub fn revert(scene: &mut Scene) -> Checked<bool> {
     let Some((commit, writes)) = scene.commit() else { return Ok(false) };
     let sight = scene.notebook().sight.clone();
     let has_saves = scene.notebook().saved_keys().next().is_some();
+    let unsealed = scene.notebook().uncovered.clone();
+    let uncovered = KEYS.into_iter().filter(|key| {
+        unsealed.get(key).is_some_and(|it| it.commit == commit)
+            || scene.fleet.witness.oracle.is_uncovered(commit, key.as_bytes(), &sight)
+    });
+    let uncovered = uncovered.collect_vec();
     let may_be_idle = has_saves || !scene.fleet.witness.oracle.can_be_reverted(commit, &sight);
     let causes = [
         scene.lacks_the_change_of(commit),
@@ -166,12 +181,13 @@ pub fn revert(scene: &mut Scene) -> Checked<bool> {
     let (cancelling, known) = (cancelling(scene, commit)?, sight.all().copied().collect());
     let is_second = match cancelling {
         Some(_) => scene.fleet.witness.oracle.is_cancelled(commit, &known),
-        None => scene.fleet.witness.oracle.is_reverted(commit, &known),
+        None => scene.fleet.witness.oracle.is_reverted(commit, &known) && uncovered.is_empty(),
     };
     scene.notebook().cancelling = cancelling;
     Fault::WrongView.unless(!is_second, || "a commit was reverted a second time".into())?;
     let notebook = scene.notebook();
-    let deeds = writes.iter().map(|write| withdrawal(notebook, known_key(&write.key), commit)).collect();
+    let keys = writes.iter().map(|write| known_key(&write.key)).chain(uncovered).unique();
+    let deeds = keys.map(|key| withdrawal(notebook, key, commit)).collect();
     notebook.moves.clear();
     scene.seal_errand(deeds).map(|()| true)
 }

@@ -72,6 +72,8 @@ pub struct Entry {
     pub chain: Commits,
     pub takes_back: Bounds<usize>,
     pub fields: [FieldWrite; FIELDS + 1],
+    /// If it is an undo that went back to an earlier save of a commit: that commit, and whether that is certain.
+    pub uncovers: Option<(CommitId, bool)>,
     pub is_imported: bool,
     pub may_be_imported: bool,
     /// A doubted write keeps its value. What it had replaced is gone only once the write is replaced in its turn.
@@ -104,6 +106,7 @@ impl Entry {
             chain: Commits::new(),
             takes_back: Bounds::default(),
             fields: Default::default(),
+            uncovers: None,
             is_imported: false,
             may_be_imported: false,
             is_doubted: Whether::default(),
@@ -196,13 +199,21 @@ impl Entry {
             Intent::Put => return self.put_back(earlier, gone, on_mainline),
             Intent::Revert(commit) => {
                 // A put-back is a withdrawal, and those are final.
-                let writes = |takes_back: fn(&Entry) -> &Positions| {
+                let writes = |takes_back: fn(&Entry) -> &Positions, only_sure: bool| {
                     let is_write = |it: &Entry| !it.deed.written.0.is_empty() && takes_back(it).is_empty();
-                    (0..earlier.len()).filter(|&at| is_of(at, commit) && is_write(&earlier[at])).collect()
+                    // An undo's write goes with the save that it uncovered. A van may lack another member's.
+                    let is_its_undo = |at: usize| {
+                        let is_held = self.author == earlier[at].author || self.author.starts_with('d');
+                        let uncovers = |(id, is_sure)| id == commit && (is_sure && is_held || !only_sure);
+                        self.knew.contains(&at) && earlier[at].uncovers.is_some_and(uncovers)
+                    };
+                    (0..earlier.len())
+                        .filter(|&at| (is_of(at, commit) || is_its_undo(at)) && is_write(&earlier[at]))
+                        .collect()
                 };
                 return Bounds {
-                    may: writes(|it| &it.takes_back.must),
-                    must: writes(|it| &it.takes_back.may),
+                    may: writes(|it| &it.takes_back.must, false),
+                    must: writes(|it| &it.takes_back.may, true),
                 };
             }
             Intent::Cancel(commit) => (0..earlier.len()).filter(|&at| is_of(at, commit)).collect(),

@@ -205,6 +205,28 @@ impl Oracle {
         entries.filter(|it| it.commit == Some(commit)).for_each(|it| it.is_imported = is_imported);
     }
 
+    /// Says that the write of `undo` only went back to an earlier save of `commit`, or may have.
+    pub(crate) fn set_uncovering(&mut self, undo: CommitId, key: &[u8], commit: CommitId, is_sure: bool) {
+        let entries = self.entries.get_mut(key).into_iter().flatten();
+        entries.filter(|it| it.commit == Some(undo)).for_each(|it| it.uncovers = Some((commit, is_sure)));
+    }
+
+    /// Whether an undo that the branch holds may have gone back to an earlier save of the key in `commit`.
+    pub(crate) fn is_uncovered(&self, commit: CommitId, key: &[u8], sight: &Sight) -> bool {
+        let mut held = self
+            .entries
+            .get(key)
+            .into_iter()
+            .flatten()
+            .filter(|it| it.commit.is_some_and(|id| sight.holds(&id)));
+        held.any(|it| it.uncovers.is_some_and(|(id, _)| id == commit))
+    }
+
+    /// Whether the commit may take back a write to the key.
+    pub(crate) fn may_take_back(&self, commit: CommitId, key: &[u8]) -> bool {
+        !self.withdrawn_by(&[commit].into(), key).is_empty()
+    }
+
     /// Every key that anybody has written.
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         self.entries.keys()

@@ -1,6 +1,7 @@
 //! Bringing other work into a branch, and taking it out again.
 
 mod joining;
+mod repeats;
 mod restating;
 mod revert_losses;
 mod revert_plan;
@@ -12,6 +13,7 @@ pub use joining::Effect;
 use larch_history::{BranchHead, Change, Mainline, Version};
 use larch_records::names;
 use larch_store::Session;
+pub(super) use repeats::message_of_an_undo_in;
 pub use restating::Guessed;
 pub use reverting::{Reverted, Reverting};
 

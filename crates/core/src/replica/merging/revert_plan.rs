@@ -27,6 +27,8 @@ pub(super) struct RevertPlan {
     splits: superseding::Withdrawn,
     /// The targets whose put-backs and reverts stay, since only a depot can cancel one, and only a crew's.
     pub left: BTreeSet<CommitId>,
+    /// The other commits that may lose writes, since those only repeat the targets'.
+    pub repeating: Vec<HeldCommit>,
 }
 
 impl RevertPlan {
@@ -37,6 +39,11 @@ impl RevertPlan {
     /// The marks of the writes that it takes, and of the withdrawals that it cancels.
     pub fn standing(&self) -> [Tree; 2] {
         [self.writes.standing, self.cancelling.standing]
+    }
+
+    pub fn take_copies_too(&mut self, edit: &HeadEdit, targets: &[HeldCommit]) -> Result<()> {
+        self.repeating.extend(edit.withdraw_copies(targets, &mut self.writes)?);
+        Ok(())
     }
 
     /// A commit that has done what this would.
@@ -75,7 +82,8 @@ impl HeadEdit<'_> {
         }
         self.require_no_slip_returns(targets, &open, selection)?;
         let writes = draft.withdrawing(Withdrawing::Writes, targets, selection)?;
-        let writes = superseding::fit_to_splits(self, targets, writes)?;
+        let mut writes = superseding::fit_to_splits(self, targets, writes)?;
+        let repeating = self.withdraw_undos(targets, &mut writes)?;
         let left = draft.withdrawing(Withdrawing::Withdrawals, &fixed, selection)?.standing;
         Ok(RevertPlan {
             author: targets.first().map_or("", HeldCommit::author).into(),
@@ -83,6 +91,7 @@ impl HeadEdit<'_> {
             splits: self.splits_among(targets, writes.standing)?,
             left: Mark::all_targets(&self.session, left)?,
             writes,
+            repeating,
         })
     }
 

@@ -151,13 +151,15 @@ impl Branch {
         }
         edit.seal("")?;
         let Chosen { targets, dated_outside } = edit.choose_to_revert(which, only)?;
-        let plan = edit.plan_revert(&targets, &which.selection())?;
+        let mut plan = edit.plan_revert(&targets, &which.selection())?;
+        plan.take_copies_too(&edit, &targets)?;
         let ((commits, keys), kept_withdrawals) =
             (plan.losses(&edit.session)?, Vec::from_iter(plan.left.clone()));
         let Some(work) = plan.work(&commits) else {
             return Err(nothing_to_revert(&edit, &Chosen { targets, dated_outside }, &plan.left)?);
         };
-        let losses = Losses::of(&edit, &targets, plan.standing(), which.list_writes)?;
+        let losses =
+            Losses::of(&edit, &[&targets[..], &plan.repeating].concat(), plan.standing(), which.list_writes)?;
         let selection = which.selection();
         if let Some(id) = only.filter(|_| !selection.has_every_key() && !selection.divides_keys()) {
             losses.require_no_earlier_saves(&edit, id)?;

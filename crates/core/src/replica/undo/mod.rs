@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use shared::save_shared;
 pub use trim::trim;
 
+use super::merging::message_of_an_undo_in;
 use super::superseding::{has_an_old_change, resolves_a_lineage};
 use super::{Branch, HeadEdit, Policy, Snapshot, current};
 use crate::tables::{HELD_BY, MOVES, RESTATED_BY, Stored};
@@ -245,7 +246,9 @@ fn undo_save(edit: &mut HeadEdit, branch: &str, last: &Move, holder: Option<Comm
         return Ok(());
     };
     let rest = edit.put_back(commit, last.change)?;
-    edit.head.working = without(edit, rest)?;
+    let restored = without(edit, rest)?;
+    edit.log_first_save(restored, message_of_an_undo_in(commit))?;
+    edit.head.working = restored;
     Ok(())
 }
 
