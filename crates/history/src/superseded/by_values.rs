@@ -100,7 +100,9 @@ impl ByValues<'_> {
     fn of_an_edit(&self) -> BTreeSet<Use> {
         let Ok(found) = self.of_the_base().into_iter().exactly_one() else { return BTreeSet::new() };
         let enders = self.family.enders(self.key, &found).filter(|it| self.family.stands(it)).collect_vec();
+        // Of rivals that left equal pieces, one side may have been replaced.
         let is_sure = enders.iter().all(|it| self.state.holds(&it.after(self.key)))
+            && enders.iter().filter_map(|it| it.after(self.key)).all_unique()
             && (found == self.now() || !enders.is_empty());
         BTreeSet::from_iter(is_sure.then_some(found))
     }

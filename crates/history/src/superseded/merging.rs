@@ -232,6 +232,7 @@ fn changed_lineage(sight: &Sight, held: &HeldCommit, key: &[u8]) -> Result<Optio
 pub fn was_also_deleted(sight: &Sight, parent: &Bytes, writers: &[CommitId]) -> Result<bool> {
     let reader = KeyReader::new(sight, parent);
     let (mut withdrawn, mut deletions, mut successions, mut values) = (vec![], vec![], vec![], vec![]);
+    let mut refills = Vec::new();
     for &id in writers {
         let act = reader.act(id)?;
         withdrawn.extend(&act.targets);
@@ -240,13 +241,17 @@ pub fn was_also_deleted(sight: &Sight, parent: &Bytes, writers: &[CommitId]) -> 
             (None, None) if !act.old.is_conflict() => deletions.push(id),
             (None, Some(_)) => values.push(id),
             (Some(_), None) => successions.push(id),
+            (Some(_), Some(_)) if act.lot.starts_a_use && act.old == State::Settled(None) => refills.push(id),
             _ => {}
         }
     }
     deletions.retain(|id| !withdrawn.contains(id));
     values.retain(|id| !withdrawn.contains(id));
+    refills.retain(|id| !withdrawn.contains(id));
     for (deletion, succession) in deletions.into_iter().cartesian_product(successions) {
-        let knowing = values.iter().chain([&succession]).map(|&id| sight.saw(id, deletion));
+        // A rival change that has given the key another lot is no ruling, and has the deletion on record.
+        let rivals = refills.iter().map(|&id| Ok(sight.saw(id, deletion)? && !sight.saw(id, succession)?));
+        let knowing = values.iter().chain([&succession]).map(|&id| sight.saw(id, deletion)).chain(rivals);
         if !sight.saw(deletion, succession)? && !knowing.process_results(|mut all| all.contains(&true))? {
             return Ok(true);
         }

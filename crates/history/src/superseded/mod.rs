@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use survey::Land;
 pub use uses::Uses;
 
-use crate::{Change, Error, Result};
+use crate::{Change, Error, Result, State};
 
 /// Every parent's record holds the whole change.
 pub const MOST_BYTES: usize = 32 << 20;
@@ -226,6 +226,9 @@ struct Origin {
     parent: String,
     /// How many of the key's own changes came before it.
     after: usize,
+    /// Whether `parent` only stands for a key outside the ranges of a limited member, which has since written this lineage.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_unnamed: bool,
 }
 
 /// What has become of one key.
@@ -295,12 +298,41 @@ impl Lineage {
         self.withheld.is_some()
     }
 
-    /// The lineage `value`, as a member that may have `only` those keys gets it. Distinct values stay distinct.
-    pub fn shown_within(only: &Coverage, value: Bytes) -> Bytes {
-        if Lineage::read(Some(&value)).keys().all(|key| only.contains(key.as_bytes())) {
-            return value;
+    /// The `state` of a lineage, as a member that may have `only` those keys gets it.
+    pub fn shown_within(only: &Coverage, state: State) -> State {
+        let shown = |value: Bytes, may_unname: bool| {
+            let lineage = Lineage::read(Some(&value));
+            if lineage.keys().all(|key| only.contains(key.as_bytes())) {
+                return value;
+            }
+            let unnamed = may_unname.then(|| lineage.with_parents_unnamed(only)).flatten();
+            unnamed.map_or_else(|| Lineage::placeholder(only, &value), |it| it.to_bytes())
+        };
+        // Distinct values must stay distinct.
+        let may_unname = state.values().flatten().map(|value| shown(value.clone(), true)).all_unique();
+        state.with_values(|value| shown(value, may_unname))
+    }
+
+    /// Without the names of parents outside `only`. `None` if one of the key's own changes reaches that far.
+    fn with_parents_unnamed(mut self, only: &Coverage) -> Option<Lineage> {
+        let is_outside = |key: &String| !only.contains(key.as_bytes());
+        let reaches_outside =
+            self.changes.iter().chain(&self.overruled).flat_map(Succession::keys).any(is_outside);
+        // One with no origins may be from an earlier release, whose devices hold it as a placeholder.
+        if reaches_outside || self.origins.is_empty() {
+            return None;
         }
-        let withheld = Some(hex::encode(&digest("larch withheld lineage", &value).0[..8]));
+        let elsewhere = any_parent_outside(only)?;
+        for origin in self.origins.iter_mut().filter(|it| is_outside(&it.parent)) {
+            (origin.parent, origin.is_unnamed) = (elsewhere.clone(), true);
+        }
+        let related =
+            self.related.into_iter().map(|key| if is_outside(&key) { elsewhere.clone() } else { key });
+        Some(Lineage { related: related.collect(), ..self })
+    }
+
+    fn placeholder(only: &Coverage, value: &Bytes) -> Bytes {
+        let withheld = Some(hex::encode(&digest("larch withheld lineage", value).0[..8]));
         // Larch 0.3 knows no placeholders, but refuses to resolve a lineage that is related to a key which it lacks.
         Lineage { withheld, related: any_parent_outside(only).into_iter().collect(), ..Lineage::default() }
             .to_bytes()
@@ -335,7 +367,7 @@ impl Lineage {
         match change.parents().next() {
             Some(parent) if change.before(key).is_none() => {
                 let (id, parent, after) = (change.id.clone(), parent.clone(), self.changes.len());
-                self.origins.push(Origin { id, parent, after });
+                self.origins.push(Origin { id, parent, after, is_unnamed: false });
             }
             _ => self.changes.push(change.clone()),
         }

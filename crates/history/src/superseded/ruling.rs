@@ -218,14 +218,15 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         let (mut own, mut strays, mut loses_a_deletion) = (Vec::new(), Vec::new(), false);
         for side in state.values() {
             let uses = self.uses_of(decision.before, key, side)?;
+            // It may be somebody's deletion, which must not be dropped, or a change's, which must not pass for one.
+            if side.is_none() && uses.is_empty() && (state.is_conflict() || !due.contains(side)) {
+                return Err(needs_a_depot(key));
+            }
             let is_an_edit =
                 uses.is_empty() || uses.iter().any(|it| it != now && !decision.accounts_for(key, it, side));
             if uses.contains(now) || due.contains(side) {
                 own.push(side.clone());
                 loses_a_deletion |= is_an_edit && side.is_none() && !uses.is_empty();
-            } else if side.is_none() && uses.is_empty() {
-                // As a side it would pass for somebody's deletion, which it may not be.
-                return Err(needs_a_depot(key));
             } else if is_an_edit {
                 strays.push(side.clone());
             }

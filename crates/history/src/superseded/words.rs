@@ -9,6 +9,7 @@ const MOST_NAMED: usize = 12;
 impl Lineage {
     pub fn in_words(&self, parent: &str) -> String {
         let told = |id: &String| match self.origins.iter().find(|it| it.id == *id) {
+            Some(origin) if origin.is_unnamed => Some(format!("{parent} came from another range")),
             Some(origin) => Some(format!("{parent} came from {}", origin.parent)),
             None => self.changes.iter().find(|it| it.id == *id).map(Succession::in_words),
         };

@@ -13,6 +13,13 @@ fn fleet_with(lot: &str) -> Fleet {
     fleet
 }
 
+fn limited_to(fleet: &Fleet, name: &str, keys: &Coverage) -> Replica {
+    let access = Access { only: Some(keys.clone()), is_read_only: false };
+    let invitation = fleet.depot.invite_limited(name, &access).unwrap();
+    Replica::clone_from(&fleet.served.address, fleet.dir.path().join(name), &invitation, Default::default())
+        .unwrap()
+}
+
 fn sync(fleet: &Fleet, replicas: &[&Replica]) {
     replicas.iter().for_each(|it| _ = fleet.sync(it));
 }
@@ -60,17 +67,11 @@ fn reverting_one_of_two_rival_splits_does_not_show_the_parent() {
 #[test]
 fn a_device_resolves_a_lot_whose_relatives_it_does_not_hold() {
     let north = Coverage::from(KeyRange::prefix(b"n"));
-    for (first, is_limited) in [("s1", false), ("n0", false), ("n0", true)] {
+    for (first, is_limited) in [("s1", false), ("s1", true), ("n0", false), ("n0", true)] {
         let fleet = fleet_with(first);
         supersede(&home(&fleet.depot), &[first], &[("n1", 0..6), ("s2", 6..8)]);
-        let tablet = if is_limited {
-            let access = Access { only: Some(north.clone()), is_read_only: false };
-            let (invitation, dir) =
-                (fleet.depot.invite_limited("tablet", &access).unwrap(), fleet.dir.path().join("tablet"));
-            Replica::clone_from(&fleet.served.address, dir, &invitation, Default::default()).unwrap()
-        } else {
-            device(&fleet, "tablet", &north)
-        };
+        let tablet =
+            if is_limited { limited_to(&fleet, "tablet", &north) } else { device(&fleet, "tablet", &north) };
         let [van, seller] = ["van-1", "van-2"].map(|name| fleet.van(name));
         supersede(&home(&tablet), &["n1"], &[("n2", 0..3), ("n3", 3..6)]);
         supersede(&home(&van), &["n1"], &[("n4", 0..1), ("n5", 1..6)]);
@@ -190,4 +191,38 @@ fn reverting_the_join_of_a_reverted_piece_does_not_show_that_piece() {
     fleet.sync(&van);
     home(&van).revert(&join.short()).unwrap();
     assert_eq!(map(&home(&van)), "7=0..8 8=8..16");
+}
+
+#[test]
+fn a_limited_crew_splits_a_lot_whose_parent_it_may_not_know() {
+    for is_reverted in [false, true] {
+        let fleet = fleet_with("secret");
+        let main = home(&fleet.depot);
+        main.commit("").unwrap();
+        supersede(&main, &["secret"], &[("n1", 0..8)]);
+        let renumbering = main.commit("").unwrap().unwrap();
+        let tablet = limited_to(&fleet, "tablet", &KeyRange::prefix(b"n").into());
+        supersede(&home(&tablet), &["n1"], &[("n2", 0..3), ("n3", 3..8)]);
+        is_reverted.then(|| main.revert(&renumbering.short()).unwrap());
+        fleet.sync(&tablet);
+        assert!(!format!("{:?}", states(&main_of(&tablet))).contains("secret"));
+        match is_reverted {
+            true => keep(&main, "n1*", "\"n2\""),
+            false => assert!(main.revert(&renumbering.short()).is_err()),
+        }
+        assert_eq!(map(&main), "n2=0..3 n3=3..8");
+        assert_eq!(main.snapshot().unwrap().land().unwrap(), Default::default());
+    }
+}
+
+#[test]
+fn the_deletion_of_one_of_two_equal_pieces_does_not_pass_for_their_parents() {
+    let fleet = fleet_with("7");
+    let (main, [van, other]) = (home(&fleet.depot), ["van-1", "van-2"].map(|name| fleet.van(name)));
+    supersede(&home(&van), &["7"], &[("20", 0..4), ("7", 4..8)]);
+    home(&van).delete("7").unwrap();
+    supersede(&main, &["7"], &[("30", 0..4), ("7", 4..8)]);
+    sync(&fleet, &[&van, &other]);
+    let refusal = resolve(&home(&other), "7", 0).unwrap_err().to_string();
+    assert!(refusal.contains("resolve it on a depot"), "{refusal}");
 }

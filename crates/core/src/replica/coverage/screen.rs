@@ -92,7 +92,7 @@ impl Screen {
 
     fn state(&self, key: &[u8], state: State) -> State {
         match self.only.as_ref().filter(|_| parent_of(key).is_some()) {
-            Some(only) => state.with_values(|value: Bytes| Lineage::shown_within(only, value)),
+            Some(only) => Lineage::shown_within(only, state),
             None => state,
         }
     }
