@@ -154,6 +154,22 @@ fn it_begins_afresh_if_the_depot_has_dropped_that_download() {
 }
 
 #[test]
+fn it_finishes_no_vans_offer_on_a_depots_word() {
+    let fleet = Fleet::with_keys(10).without_review();
+    let (tablet, van) = (device(&fleet, "tablet", &keys(0..1000)), fleet.van("van"));
+    let second = fleet.join("depot-2", Role::Depot);
+    home(&fleet.depot).save(survey(10..1000, 1)).unwrap();
+    fleet.sync(&van);
+    let served = serve(&van, &[]);
+    assert!(tablet.sync(&cut_after(&served.address, [300_000; 2])).is_err());
+    drop(served);
+    // A van can name any parcel that a depot has.
+    copy_dir(&van.dir().join("parcels/."), &second.dir().join("parcels"));
+    tablet.sync(&serve(&second, &[]).address).unwrap();
+    assert_eq!(main_of(&tablet).len(), 10);
+}
+
+#[test]
 fn after_a_restore_it_takes_its_commits_back_over_several_links() {
     const COMMITS: usize = 400;
     let fleet = Fleet::with_keys(10);
@@ -242,11 +258,13 @@ fn damaged_device(fleet: &Fleet, only: Option<Coverage>) -> Replica {
     let (address, dir) = (&fleet.served.address, fleet.dir.path().join("tablet"));
     home(&fleet.depot).put(key(5), noise(5, 300)).unwrap();
     let tablet = Replica::clone_only(address, &dir, &invitation, &keys(0..2000), Default::default()).unwrap();
-    commit_edit(&home(&tablet), Edit::put(key(1500), "sound work"));
-    home(&tablet).put(key(1999), "a sound save").unwrap();
     tablet.gc().unwrap();
-    drop(tablet);
+    // The crew edits the damaged leaf while that is still in the cache.
+    main_of(&tablet).get(key(4)).unwrap();
     assert!(damage::ruin_every_copy(&dir, &noise(5, 300)[100..140]) > 0);
+    commit_edit(&home(&tablet), Edit::put(key(4), "sound work"));
+    home(&tablet).put(key(1999), "a sound save").unwrap();
+    drop(tablet);
     home(&fleet.depot).put(key(6), "news").unwrap();
     fleet.depot.integrate().unwrap();
     Replica::open(&dir).unwrap()
@@ -269,7 +287,7 @@ fn a_depot_that_never_served_it_mends_its_slice() {
         let depot = successor(&fleet);
         tablet.sync(&serve(&depot, &[]).address).unwrap();
         assert_eq!(tablet.verify().unwrap().damaged, []);
-        assert_eq!([sides(&depot, 1500), sides(&depot, 1999)], [["sound work"], ["a sound save"]]);
+        assert_eq!([sides(&depot, 4), sides(&depot, 1999)], [["sound work"], ["a sound save"]]);
         assert_is_a_slice(&tablet, &depot);
     }
 }
@@ -281,5 +299,5 @@ fn its_sound_work_goes_though_no_peer_can_mend_its_slice() {
     let tablet = damaged_device(&fleet, None);
     tablet.sync(&serve(&restored, &[]).address).ok();
     restored.integrate().unwrap();
-    assert_eq!([sides(&restored, 1500), sides(&restored, 1999)], [["sound work"], ["a sound save"]]);
+    assert_eq!([sides(&restored, 4), sides(&restored, 1999)], [["sound work"], ["a sound save"]]);
 }

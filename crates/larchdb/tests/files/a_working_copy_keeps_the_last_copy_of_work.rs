@@ -195,6 +195,9 @@ fn a_device_that_has_heard_of_a_check_in_knows_that_the_commits_beneath_it_have_
 fn a_restored_device_knows_its_own_merged_check_in() {
     let fleet = fleet_with(["a", "b", "c"]);
     let tablet = device(&fleet, "tablet", &Coverage::from(KeyRange::from("a".."d")));
+    // One that has had only its first slice is told of every check-in.
+    home(&fleet.depot).put("other", "news").unwrap();
+    fleet.sync(&tablet);
     let restored = tablet.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
     let work = Work::of(&tablet, &Extent { range: ("a".."d").into(), ..Extent::default() });
     work.set("a", "owner", "Buyer").checkin();

@@ -48,7 +48,7 @@ impl Device {
         let mut sessions = vec![standing.session.clone()];
         let is_large = offer.delta.as_ref().and_then(Load::parcel).is_some();
         if is_large {
-            self.note_begun(&ask, Download::Delta(encode(&offer))).await;
+            self.note_begun(server, &ask, Download::Delta(encode(&offer))).await;
         }
         let patched = match offer.delta.take() {
             Some(delta) => self.apply(server, standing.session.clone(), base, delta).await?,

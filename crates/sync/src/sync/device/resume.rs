@@ -7,6 +7,7 @@ use larch_core::replica::coverage::DeviceStanding;
 use larch_records::encoding::decode;
 use larch_store::Batch;
 use larch_transfer::Parcel;
+use larch_trust::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use super::Device;
@@ -17,8 +18,9 @@ use crate::{Error, Result};
 
 plain_record!(Begun);
 
+/// It has the key of the server that made the offer. A van's offer is unproven so far, and must not pass for a depot's.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Begun(Ask, Download);
+pub struct Begun(PublicKey, Ask, Download);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Download {
@@ -29,10 +31,11 @@ pub enum Download {
 }
 
 impl Device {
-    /// Takes the slice whose download was cut, if that still fits and `server` still has it. Says whether there was one.
+    /// Takes the slice whose download was cut, if that still fits, and `server` offered it and still has it. Says whether there was one.
     pub(super) async fn finish_begun(&self, server: &Peer, standing: &Arc<DeviceStanding>) -> Result<bool> {
         let from = standing.clone();
-        let Some(Begun(ask, download)) = self.work(move |_| BEGUN_SLICE.get(&from.session, &())).await?
+        let Some(Begun(offerer, ask, download)) =
+            self.work(move |_| BEGUN_SLICE.get(&from.session, &())).await?
         else {
             return Ok(false);
         };
@@ -46,7 +49,9 @@ impl Device {
                 )
             }
         };
-        let fits = ask.held == Held::of(standing) && ask.keys() == standing.needed;
+        let fits = offerer == server.certificate.key()
+            && ask.held == Held::of(standing)
+            && ask.keys() == standing.needed;
         let mut is_taken = false;
         if let Some(parcel) = parcel.filter(|_| fits)
             && (Call::HasParcel { parcel }).to(server).await?
@@ -65,14 +70,14 @@ impl Device {
 
     /// Fetches a [long](Answer::Long) answer to `ask`.
     pub(super) async fn fetch_answer(&self, server: &Peer, ask: &Ask, parcel: Parcel) -> Result<Answer> {
-        self.note_begun(ask, Download::Answer(parcel)).await;
+        self.note_begun(server, ask, Download::Answer(parcel)).await;
         self.swarm.fetch(parcel, server.name()).await?;
         self.forget_begun().await;
         self.work(move |device| Answer::read_long(device, parcel)).await
     }
 
-    pub(super) async fn note_begun(&self, ask: &Ask, download: Download) {
-        self.store_begun(Some(Begun(ask.clone(), download))).await
+    pub(super) async fn note_begun(&self, server: &Peer, ask: &Ask, download: Download) {
+        self.store_begun(Some(Begun(server.certificate.key(), ask.clone(), download))).await
     }
 
     pub(super) async fn forget_begun(&self) {
