@@ -35,6 +35,24 @@ None lost a save or gave a wrong value.
 
 The harness could wait ten minutes for a footing, or move the depots' clocks. Either would hide the stall, so those two scenarios stay out.
 
+## The four, run again
+
+These used the same seed, under a load of 50 to 230. The first eight runs of each were with `e8a3fdff`, and the rest with the fixes to devices that followed it.
+
+| Scenario | Runs | Failures | In CI |
+|---|--:|--:|---|
+| `small-commits-and-restored-depots` | 14 | 0 | Yes. The wait for a footing [has been fixed](bugs/V2127-a-depot-asked-once-for-a-ledger.md) |
+| `turmoil-of-depots-and-devices` | 14 | 0 | Yes |
+| `turmoil-of-features` | 14 | 2, before its last 6 passes | No |
+| `turmoil-of-features-on-bad-disks` | 14 | 1 | No |
+
+The first two joined after 14 passes in a row, and not 15. None of the failures lost a save.
+
+| What was seen | Runs | Cause | End |
+|---|--:|---|---|
+| A device's check-in left old rows in its file | 2 | Larch. After a restore or a new clone, the device [doubted check-ins that had merged](bugs/F3081-a-device-doubted-check-ins-that-had-merged.md) | Fixed, too late for many more runs |
+| Two depots warned that a commit had got past review, though an operator had accepted it at the third | 1 | Larch, by reading. A depot signed its acceptance only if it had heard of a signed hold, and the other two had full disks | [Fixed](bugs/R3102-depots-warned-of-a-commit-that-had-been-accepted.md), too late for any run |
+
 ## Stricter rules
 
 A turmoil's read of an attachment could be refused, or called absent, at any time before the last checkpoint. Now it may be called absent only after a purge, or while its key may not have come.

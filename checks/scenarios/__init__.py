@@ -86,12 +86,7 @@ TURMOILS: dict[str, Callable[[Stage], None]] = {
 
 SCENARIOS |= TURMOILS
 
-ONLY_BY_NAME = (
-    "turmoil-of-depots-and-devices",
-    "turmoil-of-features",
-    "turmoil-of-features-on-bad-disks",
-    "small-commits-and-restored-depots",
-)
+ONLY_BY_NAME = ("turmoil-of-features", "turmoil-of-features-on-bad-disks")
 """Timing is not seeded, so a scenario joins the usual ones only once it has passed many runs in a row."""
 
 CROWDED = ("fleet", "transfers", "steps", "many-vans")
