@@ -16,6 +16,7 @@ With 20,000 devices, eight overloaded depots slowed from 1,500 commits a second 
 **Fix.** A depot remembers a key's *survivor* in memory: the highest writer, if the window had only plain writes of whole values and all the others were replaced.
 A plain write that descends from the survivor, was shown its value and has all of its ledger is the next survivor, with no replay. [`hot_keys.rs`](../../crates/history/src/hot_keys.rs) has the argument.
 Each step hands the survivors to the next. They are all forgotten at a restart, or if mainline moves in any other way, or if a step brings a doubt, a late footing or a commit that was written off. Each hot key is then replayed once. They take about 32 MiB at most.
+The same van's commits then cost 2.2 to 3.3 ms each over 3,075 commits. Both figures are single runs of a debug build on a busy machine.
 
 **Test.** `a_hot_key_is_not_replayed_at_every_tick`. Without the fix, a tick's counted work grows from 27 to 241 in 110 ticks. With it, it does not grow.
 The other test there compares each tick with a replay, in seeded chains with rivals, lies, marks, twins, footings and write-offs. It fails if any one of six conditions is taken out.
