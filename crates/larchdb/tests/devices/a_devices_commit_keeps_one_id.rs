@@ -318,7 +318,11 @@ fn a_van_that_becomes_full_keeps_its_footed_commit() {
 }
 
 /// The depot and the tablet of a stored fleet, once all its work has merged. `history.sh`, beside it, shows how it was made.
-fn upgraded_from_0_3(dir: &Path, sync: impl Fn(&Replica, &Replica) -> bool) -> [Replica; 2] {
+fn upgraded_from_0_3(
+    dir: &Path,
+    sync: impl Fn(&Replica, &Replica) -> bool,
+    first: impl Fn(&Replica),
+) -> [Replica; 2] {
     const A_DAY_AFTER: u64 = 1_799_560_000;
     let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/devices-under-0.3");
     let [depot, tablet, van] = ["depot", "tablet", "van"].map(|name| {
@@ -327,6 +331,7 @@ fn upgraded_from_0_3(dir: &Path, sync: impl Fn(&Replica, &Replica) -> bool) -> [
         Replica::open_in(environment, &dir.join(name)).unwrap()
     });
     depot.confirm_members().unwrap();
+    first(&depot);
     // The van's work waits for the commit that the tablet saved again.
     assert!(by_link(&van, &depot));
     home(&tablet).merge("draft").unwrap();
@@ -335,25 +340,41 @@ fn upgraded_from_0_3(dir: &Path, sync: impl Fn(&Replica, &Replica) -> bool) -> [
     [depot, tablet]
 }
 
+/// Reverts the key in that copy of the tablet's edit, and says how many commits lose a write.
+fn revert_copy(depot: &Replica, copy: usize) -> usize {
+    let mut copies = main_of(depot).history("1-sent").unwrap().writes;
+    copies.retain(|it| it.entry.summary.author == "tablet");
+    let (commit, range) = (Some(copies[copy].entry.id.short()), larchdb::KeyRange::prefix(b"1-sent"));
+    home(depot)
+        .revert_some(&larchdb::Reverting { commit, range, ..Default::default() })
+        .unwrap()
+        .commits
+        .len()
+}
+
 #[test]
 fn a_narrowed_revert_takes_both_copies_of_an_edit_that_was_saved_again_under_0_3() {
     for copy in 0..2 {
         let dir = tempfile::tempdir().unwrap();
-        let [depot, _] = upgraded_from_0_3(dir.path(), by_link);
-        let mut copies = main_of(&depot).history("1-sent").unwrap().writes;
-        copies.retain(|it| it.entry.summary.author == "tablet");
-        let (commit, range) = (Some(copies[copy].entry.id.short()), larchdb::KeyRange::prefix(b"1-sent"));
-        let which = larchdb::Reverting { commit, range, ..Default::default() };
-        assert_eq!(home(&depot).revert_some(&which).unwrap().commits.len(), 2);
+        let [depot, _] = upgraded_from_0_3(dir.path(), by_link, |_| {});
+        assert_eq!(revert_copy(&depot, copy), 2);
         assert_eq!(text(&main_of(&depot), "1-sent").unwrap(), "old");
     }
+}
+
+#[test]
+#[should_panic(expected = "the late copy stands")]
+fn a_narrowed_revert_takes_a_copy_from_under_0_3_that_arrives_later() {
+    let dir = tempfile::tempdir().unwrap();
+    let [depot, _] = upgraded_from_0_3(dir.path(), by_link, |depot| _ = revert_copy(depot, 0));
+    assert!(text(&main_of(&depot), "1-sent").unwrap() == "old", "the late copy stands");
 }
 
 #[test]
 fn a_device_that_saved_again_under_0_3_loses_nothing_by_its_upgrade() {
     for sync in ROUTES {
         let dir = tempfile::tempdir().unwrap();
-        let [depot, tablet] = upgraded_from_0_3(dir.path(), sync);
+        let [depot, tablet] = upgraded_from_0_3(dir.path(), sync, |_| {});
         let mut all = states(&main_of(&depot));
         assert_eq!(all.remove(&b"1-reverted"[..]).unwrap(), [Some("old".into())]);
         // The fixture is a copy, whose open saves are doubted.

@@ -61,8 +61,9 @@ impl MissedReverts {
         list: impl FnOnce() -> Result<Vec<CommitId>>,
     ) -> Result<MissedReverts> {
         let ids = if evidence.restoring_reverts()?.is_empty() { Vec::new() } else { list()? };
-        let commits = ids.into_iter().map(|id| evidence.sight.commit(id)).collect::<Result<Vec<_>>>()?;
-        MissedReverts::by(evidence, &Vec::from_iter(commits.iter().map(|it| &**it)))
+        // A new depot must not put off a crew's work for commits that may have nothing to do with any revert.
+        let here = ids.iter().filter_map(|id| COMMITS.if_here(evidence.sight.session, id).transpose());
+        MissedReverts::by(evidence, &Vec::from_iter(&here.collect::<Result<Vec<_>>>()?))
     }
 
     pub fn ids(&self) -> Vec<CommitId> {
