@@ -266,9 +266,12 @@ impl<'a> Tally<'a> {
         match absent.filter(|_| self.options.replace.is_some()) {
             _ if has_stamps => problem,
             None if self.options.replace.is_none() => problem + ", as does --overwrite",
-            None => problem + ". For a new edition, or a program's own rows, add --overwrite",
+            None => {
+                problem
+                    + ". For a new edition, or a program's own rows, add --overwrite, which replaces the crews' edits"
+            }
             Some(names) => format!(
-                "{problem}. For a new edition, add --overwrite, which also drops {names} from every record"
+                "{problem}. For a new edition, add --overwrite, which also drops {names} from every record. It replaces the crews' edits"
             ),
         }
     }

@@ -79,7 +79,7 @@ pub struct Waiting {
     /// Those of them that are not lost: each is here, or this is the peer that was last sending it.
     pub coming: BTreeMap<CommitId, String>,
     /// The mainline that it was made on, if it came without that one's list of commits. The other depots are asked
-    /// for the list, and after ten minutes the commit merges without it.
+    /// for the list. Ten minutes after all have said that they lack it, the commit merges without it.
     pub needs_mainline: Option<MainlineId>,
     /// One of those that it waits for which mainline has, and which is [yet to come](Status::history_to_come).
     pub older: Option<CommitId>,

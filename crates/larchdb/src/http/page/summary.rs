@@ -188,7 +188,7 @@ fn waiting(status: &Status, barred: &[Barred]) -> Markup {
                     @if let Some(entry) = status.inbox.iter().find(|entry| entry.id == waiting.id) { " of " b { (entry.summary.author) } }
                     @if let Some(failure) = &waiting.failure { " failed to merge: " (failure) } @else { " needs " }
                     @if let Some(mainline) = waiting.needs_mainline.filter(|_| waiting.needs.is_empty() && waiting.unknown_rules.is_empty()) {
-                        "another depot to list the commits of mainline " code { (mainline) } ", and merges without that in ten minutes"
+                        "another depot to list the commits of mainline " code { (mainline) } ". Link every pair of depots, and revoke any that is gone"
                     }
                     @if !waiting.unknown_rules.is_empty() { "a newer Larch on this depot" @if !waiting.needs.is_empty() { ", and " } }
                     @for id in waiting.missing().chain(waiting.needs.iter().copied()).take(1) {

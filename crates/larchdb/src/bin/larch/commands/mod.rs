@@ -88,7 +88,7 @@ pub enum Command {
     Tag(branches::Name),
     /// Merge a version into the branch. Keys that both changed differently become conflicts
     Merge(branches::Merge),
-    /// Withdraw the writes of a commit, or of one member over some days, for good
+    /// Withdraw the writes of a commit, or of one member over some days
     Revert(branches::Revert),
     /// Save a commit's change on this branch, which is how reverted or rejected work comes back
     CherryPick(branches::Pick),

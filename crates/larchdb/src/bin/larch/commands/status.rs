@@ -162,7 +162,7 @@ fn waiting_line(waiting: &Waiting, status: &Status) -> String {
     if let Some(mainline) = waiting.needs_mainline.filter(|_| waiting.needs.is_empty()) {
         let id = waiting.id.short();
         return format!(
-            "Commit {id} waits up to ten minutes for another depot to list the commits of mainline {mainline}"
+            "Commit {id} waits for another depot to list the commits of mainline {mainline}. Link every pair of depots, and revoke any that is gone"
         );
     }
     let need = |id: &CommitId| match waiting.coming.get(id) {
