@@ -21,7 +21,6 @@ for day in range(24):
         transaction.get("other")
     except larchdb.InvalidError as error:
         print(error)
-        break
     del transaction
     van.sync(address)
 """
