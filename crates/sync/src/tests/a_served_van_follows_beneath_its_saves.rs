@@ -40,7 +40,9 @@ fn a_working_copy_of_such_a_branch_is_known_to_show_only_its_own_saves() {
     let fleet = Fleet::with_keys(0);
     let lot =
         r#"{"type":"Feature","properties":{"name":"lot1"},"geometry":{"type":"Point","coordinates":[1,2]}}"#;
-    home(&fleet.depot).put("lot1", lot).unwrap();
+    for key in ["lot1", "lot2"] {
+        home(&fleet.depot).put(key, lot.replace("lot1", key)).unwrap();
+    }
     let van = fleet.van("van");
     let Fleet { depot, served, dir } = fleet;
     drop(served);
@@ -63,6 +65,6 @@ fn a_working_copy_of_such_a_branch_is_known_to_show_only_its_own_saves() {
         sleep(Duration::from_secs(10)).await;
     });
     assert_eq!(text(&home(&van).snapshot().unwrap(), "lot1"), None);
-    rusqlite::Connection::open(&file).unwrap().execute("delete from lots", []).unwrap();
+    rusqlite::Connection::open(&file).unwrap().execute("delete from lots where name = 'lot1'", []).unwrap();
     checkin(&home(&van), &file, CheckinOptions::default(), || Ok(())).unwrap();
 }
