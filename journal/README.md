@@ -75,6 +75,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Pushing slices to devices](pushing-slices.md)
 - [Sharing first copies](sharing-first-copies.md)
 - [Overload costs waiting](overload-costs-waiting.md)
+- [Ten minutes of overload](ten-minutes-of-overload.md)
 
 ## Commits and merging
 

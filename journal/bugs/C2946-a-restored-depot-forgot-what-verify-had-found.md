@@ -8,4 +8,6 @@
 
 **Fix.** `verify` lists a copy's damage in a file beside the store. The copy reads that when it is first put to use. Checking everything again at that moment would delay each restore by as long as `verify` takes.
 
+An independent reading found a gap that is left: a copy that is killed just as it is first put to use can miss the file.
+
 **Test.** `checks/tests/a-restored-depot-mends-what-verify-found.py`.

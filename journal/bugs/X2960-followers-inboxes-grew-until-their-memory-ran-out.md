@@ -14,6 +14,6 @@ Each merge reviews the whole inbox, so a follower that had fallen behind could n
 
 **Fix.** A commit counts for as long as it could merge, and a full inbox is counted again by asking just that. A depot counts as merging until it has to wait. One that is far behind counts its whole inbox while it merges.
 
-[Ten minutes of overload](../ten-minutes-of-overload.md) has the runs.
+[Ten minutes of overload](../ten-minutes-of-overload.md) has the runs. **It is not wholly fixed:** no depot was lost in the last run, but one took 17 GB.
 
 **Tests.** `a_commit_that_only_awaits_its_turn_counts_for_as_long_as_the_depot_merges` and `a_depot_that_is_far_behind_counts_even_what_cannot_merge_yet`. They hold the rule, and only the large run shows the whole.
