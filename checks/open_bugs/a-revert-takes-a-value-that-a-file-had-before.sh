@@ -7,6 +7,6 @@ must "$LARCH" init d --name d; must l d put lot wood; must l d integrate; serve 
 must l van export -o first.jsonl
 import() { sed "s/wood/$1/" first.jsonl >work.jsonl; must l van import work.jsonl --keep-mine; must l van sync "${at[d]}"; }
 import pond; import shop
-must l d put lot "${AGREED:-pond}"; must l d integrate; must l van sync "${at[d]}"
-slip=$(l d log | awk 'NR == 1 { print $1 }'); import "${AGREED:-pond}"; must l d revert "$slip"; must l d integrate
-[ "$(l d get lot)" = "${AGREED:-pond}" ] && [ -z "$(l d --json conflicts)" ]
+must l d put lot pond; must l d integrate; must l van sync "${at[d]}"
+slip=$(l d log | awk 'NR == 1 { print $1 }'); import pond; must l d revert "$slip"; must l d integrate
+[ "$(l d get lot)" = pond ] && [ -z "$(l d --json conflicts)" ]

@@ -8,6 +8,7 @@
 
 **Fix.** An edit is a repeat only if that cell has been imported with that value. A receipt now lists a cell's values once it has had several. Its format is the same.
 
-**The limit.** A value that the file has had before may be an old copy's, and is not committed. A receipt has only digests, so the commit's old value is the export's. After the revert, the edit can therefore conflict with the crew's own earlier one. Both are open, with [a script](../../checks/open_bugs/a-revert-takes-a-value-that-a-file-had-before.sh) and [its variant](../../checks/open_bugs/a-revert-sets-a-files-edit-against-its-earlier-one.sh). The crew model excuses both.
+**Open.** A value that the file has had before may be an old copy's, so it is not committed, and a revert takes it. [A script](../../checks/open_bugs/a-revert-takes-a-value-that-a-file-had-before.sh) shows that, and the crew model excuses it.
+A receipt has only digests, so the commit's old value is the export's, and the model follows that. We expected a conflict with the crew's own earlier edit after the revert. The same story with a new last value gave none, for whole values.
 
 **Test.** `so_does_one_in_a_file_that_has_been_imported_before` in `crates/larchdb/tests/files/a_files_edit_ends_as_a_commits_would.rs`, and the crew model.
