@@ -220,6 +220,7 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [Shaping links without root](link-shaping.md)
 - [The baseline](baseline.md)
 - [The checks that changed with the fixes](checks-changed-with-the-fixes.md)
+- [The checks that changed with the fixes at the limits](checks-changed-at-the-limits.md)
 - [The whole fleet on separate machines](the-whole-fleet.md)
 - [The whole fleet at 0.4](the-whole-fleet-at-0-4.md)
 - [Fleets before 0.4](fleets-before-0-4.md)
