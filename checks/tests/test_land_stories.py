@@ -35,7 +35,7 @@ def test_vans_that_resolve_keep_the_land(program: Path, monkeypatch: pytest.Monk
 def test_stories_that_once_ended_wrong(program: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("LARCH", str(program))
     seeds = [689, 906, 985, 20479, 100336, 100491, 100685, 101116, 101257, 102039, 102726, 301255, 301989]
-    seeds += [600787, 600993, 601800, 601893, 602031, 602278, 610304]
+    seeds += [600787, 600993, 601800, 601893, 602031, 602278, 610304, 711381]
     assert not breaches(seeds, vans_resolve=False)
 
 

@@ -14,6 +14,8 @@
 | 713871 | A file deleted a lot that a reverted deletion had put in conflict. The lot stayed |
 | 714026 | A crew deleted a renumbered lot, drew another under its number, and reverted the renumbering. Dropping the new lot lost the deletion |
 
-**Open.** They are not traced. Seed 711381 ended right before [L3001](L3001-rare-meetings-of-changes-and-choices.md) and its companions were fixed. The others ended wrong then too.
+**Fix.** Seed 711381 came from the fix of [L2800](L2800-a-van-brings-back-a-deleted-piece.md). The ruling noted the fallen change's absence as the present lot's, so keeping it asked nothing. The note now names that change.
 
-**Test.** [A script](../../checks/open_bugs/rare-stories-of-splits-lose-land.sh) that is expected to fail.
+**Open.** The other eight are older, and not traced.
+
+**Test.** [A script](../../checks/open_bugs/rare-stories-of-splits-lose-land.sh) that is expected to fail, and `test_stories_that_once_ended_wrong` for the one that is fixed.

@@ -277,7 +277,9 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         let uses = self.placed.get(&(key.to_owned(), None)).filter(|_| side.is_none())?;
         let now = decision.after.use_now(key)?;
         let deletions = uses.iter().filter(|it| **it != now && !decision.accounts_for(key, it, side));
-        deletions.at_most_one().ok()?.cloned().or_else(|| (!uses.is_empty()).then_some(now))
+        // A fallen change's absence can stay as a side, since no commit can just take one out.
+        let made = if uses.contains(&now) { Some(&now) } else { uses.iter().exactly_one().ok() };
+        deletions.at_most_one().ok()?.or(made).cloned()
     }
 
     fn settle_lineage(&mut self, decision: &Decision, key: &str, has_new_record: bool) -> Result<()> {
