@@ -16,6 +16,6 @@
 
 **Fix.** Seed 711381 came from the fix of [L2800](L2800-a-van-brings-back-a-deleted-piece.md). The ruling noted the fallen change's absence as the present lot's, so keeping it asked nothing. The note now names that change.
 
-**Open.** The other eight are older, and not traced.
+**Open.** The other eight are older, and not traced. A further 500 stories gave one more, seed 714923, which covers land twice.
 
 **Test.** [A script](../../checks/open_bugs/rare-stories-of-splits-lose-land.sh) that is expected to fail, and `test_stories_that_once_ended_wrong` for the one that is fixed.
