@@ -28,6 +28,10 @@ pub enum Way {
     NotYet,
 }
 
+fn edits_in(steps: &[Step]) -> u64 {
+    steps.iter().map(|step| step.claim.edits).fold(0, u64::saturating_add)
+}
+
 impl Follower {
     /// Checked steps, at least one, from `last` or from a mainline that is here. `last` is where the queued steps end.
     pub(in crate::sync) async fn route_from(&self, peer: &Peer, last: Option<MainlineId>) -> Result<Way> {
@@ -85,7 +89,7 @@ impl Follower {
         };
         if may_fork && !is_from_here(&steps[0]) {
             let own = self.work(move |node| edits_beyond(&node.replica.session()?, from)).await?;
-            let theirs = steps.iter().map(|step| step.claim.edits).fold(0, u64::saturating_add);
+            let (own, theirs) = (own.saturating_add(self.edits_on_offer()), edits_in(&steps));
             if theirs < own.saturating_mul(FORK_WORTH_FOLLOWING) {
                 tracing::debug!(peer = peer.name(), own, theirs, "a forked chain is too short to follow");
                 return Ok(Way::NotYet);
@@ -94,6 +98,16 @@ impl Follower {
         let roster = self.view().roster.clone();
         let is_trusted = steps.iter().all(|step| step.check(&roster).is_ok());
         Ok(if is_trusted { Way::Steps(steps) } else { Way::None(NoDelta::NothingShared) })
+    }
+
+    /// How far this van's own chain is known to go on, at any peer that it could take the steps from.
+    fn edits_on_offer(&self) -> u64 {
+        let mainline = self.view().mainline;
+        let route_of = |peer: &Peer| {
+            let state = peer.state();
+            state.announced_route(mainline).filter(|_| state.counts())
+        };
+        self.peers().iter().filter_map(|peer| route_of(peer)).map(|it| edits_in(&it)).max().unwrap_or(0)
     }
 
     fn trading_neighbours(&self) -> u8 {
