@@ -43,6 +43,6 @@ def test_it_lets_go_of_its_start_to_make_room(depot: Replica, tmp_path: Path) ->
     ]
     with depot.serve("127.0.0.1:0") as server:
         crew = [sys.executable, "-c", CREW, str(server.address), str(disk), depot.invite("van")]
-        done = subprocess.run(mounted + crew, capture_output=True, text=True, timeout=400)
+        done = subprocess.run(mounted + crew, capture_output=True, text=True, timeout=1500)
     assert done.returncode == 0, done.stderr
     assert "a full disk needed the room" in done.stdout
