@@ -10,3 +10,5 @@
 
 **Test.** `busy_depots_keep_to_one_chain`, and the tests in `depot/leader.rs`. On the old code the simulated depots do find one chain, since a merge there takes as long at any size.
 The test then fails because they end their steps apart.
+
+**Still open under heavier overload.** With each depot's core shared by a second fleet, the depot that was cut off was still apart 55 s later, in each of three runs. One of those was on e8a3fdff. Alone on its cores, the same script passed. It is not traced, and has no test.
