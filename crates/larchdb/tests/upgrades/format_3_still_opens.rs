@@ -1,5 +1,5 @@
-//! What release 0.4 stored, every later release opens whole, syncs and applies, to the same roots and ids.
-//! Never change the fixture, nor the texts beside it. `history.sh` there shows what it holds.
+//! What releases 0.4 and 0.5 stored, every later release opens whole, syncs and applies, to the same roots and ids.
+//! Never change a fixture, nor the texts beside it. Each one's `history.sh` shows what it holds.
 #![allow(clippy::unwrap_used)]
 
 use std::fmt::Write;
@@ -8,22 +8,24 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use larchdb::{Environment, KeyRange, Query, Replica};
 
 use crate::support::frozen::{self, assert_same_text, describe, describe_version};
 use crate::support::unmoved::Unmoved::SamePlace;
 use crate::support::*;
 
-fn fixture(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/release-0.4").join(name)
+const FLEETS: [&str; 2] = ["release-0.4", "release-0.5"];
+
+pub fn fixture(fleet: &str, name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(fleet).join(name)
 }
 
 /// Opens copies of the stored replicas, as after an upgrade in place.
-fn thaw<const N: usize>(names: [&str; N]) -> (tempfile::TempDir, [Replica; N]) {
+pub fn thaw<const N: usize>(fleet: &str, names: [&str; N]) -> (tempfile::TempDir, [Replica; N]) {
     let dir = tempfile::tempdir().unwrap();
     let replicas = names.map(|name| {
-        copy_dir(&fixture(name), &dir.path().join(name));
+        copy_dir(&fixture(fleet, name), &dir.path().join(name));
         let environment = Environment { disk: Arc::new(SamePlace), ..frozen::environment(name) };
         let replica = Replica::open_in(environment, &dir.path().join(name)).unwrap();
         // The records of revocations lay beside the depots, and are not stored.
@@ -35,11 +37,11 @@ fn thaw<const N: usize>(names: [&str; N]) -> (tempfile::TempDir, [Replica; N]) {
     (dir, replicas)
 }
 
-fn apply(replica: &Replica, bundle: &str) {
-    replica.apply_bundle(File::open(fixture(bundle)).unwrap()).unwrap();
+fn apply(replica: &Replica, fleet: &str, bundle: &str) {
+    replica.apply_bundle(File::open(fixture(fleet, bundle)).unwrap()).unwrap();
 }
 
-fn field_of(lot: &str, owner: &str) -> Option<String> {
+pub fn field_of(lot: &str, owner: &str) -> Option<String> {
     Some(format!(r#"{{"lot":"{lot}","owner":"{owner}","use":"field"}}"#))
 }
 
@@ -64,10 +66,10 @@ fn held_authors(depot: &Replica) -> Vec<String> {
 
 #[test]
 fn every_replica_opens_whole_and_survives_collection() {
-    for name in ["depot", "backup", "witness", "van"] {
-        let (_dir, [replica]) = thaw([name]);
+    for (fleet, name) in iproduct!(FLEETS, ["depot", "backup", "witness", "van"]) {
+        let (_dir, [replica]) = thaw(fleet, [name]);
         for _ in 0..2 {
-            assert_same_text(&fixture(&format!("{name}.txt")), &describe(&replica));
+            assert_same_text(&fixture(fleet, &format!("{name}.txt")), &describe(&replica));
             replica.gc().unwrap();
         }
     }
@@ -75,29 +77,31 @@ fn every_replica_opens_whole_and_survives_collection() {
 
 #[test]
 fn the_device_opens_whole_and_survives_collection() {
-    let (_dir, [tablet]) = thaw(["tablet"]);
-    for _ in 0..2 {
-        assert_eq!(tablet.verify().unwrap().damaged, []);
-        let (mainline, root) = (main_of(&tablet).origin(), home(&tablet).snapshot().unwrap().root());
-        assert_same_text(&fixture("tablet.txt"), &format!("{mainline}\n{root}\n"));
-        tablet.gc().unwrap();
+    for fleet in FLEETS {
+        let (_dir, [tablet]) = thaw(fleet, ["tablet"]);
+        for _ in 0..2 {
+            assert_eq!(tablet.verify().unwrap().damaged, []);
+            let (mainline, root) = (main_of(&tablet).origin(), home(&tablet).snapshot().unwrap().root());
+            assert_same_text(&fixture(fleet, "tablet.txt"), &format!("{mainline}\n{root}\n"));
+            tablet.gc().unwrap();
+        }
     }
 }
 
 #[test]
 fn another_depot_merges_every_commit_as_before_and_has_its_saves() {
-    for by_link in [false, true] {
-        let (_dir, [depot, witness]) = thaw(["depot", "witness"]);
+    for (fleet, by_link) in iproduct!(FLEETS, [false, true]) {
+        let (_dir, [depot, witness]) = thaw(fleet, ["depot", "witness"]);
         let merged = |it| describe_version("main", &main_of(it)).lines().sorted().join("\n");
         let stored = merged(&depot);
         if by_link {
             witness.sync(&serve(&depot, &[]).address).unwrap();
         } else {
-            apply(&witness, "for-witness.bundle");
+            apply(&witness, fleet, "for-witness.bundle");
         }
         witness.integrate().unwrap();
         assert_eq!(merged(&witness), stored);
-        assert_same_text(&fixture("saves.txt"), &describe_saves(&witness));
+        assert_same_text(&fixture(fleet, "saves.txt"), &describe_saves(&witness));
         assert_eq!(held_authors(&witness), ["slipped"]);
         let purged = main_of(&witness).attachment("purged").unwrap().unwrap();
         assert!(witness.attachments().is_purged(&purged).unwrap());
@@ -106,44 +110,50 @@ fn another_depot_merges_every_commit_as_before_and_has_its_saves() {
 
 #[test]
 fn all_unsent_work_arrives_with_its_replaced_saves() {
-    let (_dir, [depot, van, tablet]) = thaw(["depot", "van", "tablet"]);
-    let assert_has = |lot, owner| assert_eq!(text(&main_of(&depot), lot), field_of(lot, owner));
-    apply(&depot, "van.bundle");
-    apply(&depot, "tablet.bundle");
-    assert_has("28", "Kofi");
-    assert_has("11", "Wen");
-    let (reference, mut photo) = (main_of(&depot).attachment("unsent").unwrap().unwrap(), String::new());
-    depot.attachments().open_if_here(&reference).unwrap().unwrap().read_to_string(&mut photo).unwrap();
-    assert_eq!(photo, "photo unsent\n");
+    for fleet in FLEETS {
+        let (_dir, [depot, van, tablet]) = thaw(fleet, ["depot", "van", "tablet"]);
+        let assert_has = |lot, owner| assert_eq!(text(&main_of(&depot), lot), field_of(lot, owner));
+        apply(&depot, fleet, "van.bundle");
+        apply(&depot, fleet, "tablet.bundle");
+        assert_has("28", "Kofi");
+        assert_has("11", "Wen");
+        let (reference, mut photo) = (main_of(&depot).attachment("unsent").unwrap().unwrap(), String::new());
+        depot.attachments().open_if_here(&reference).unwrap().unwrap().read_to_string(&mut photo).unwrap();
+        assert_eq!(photo, "photo unsent\n");
 
-    let served = serve(&depot, &[]);
-    for crew in [&tablet, &van] {
-        crew.sync(&served.address).unwrap();
-    }
-    assert_has("29", "Kofi");
-    assert_has("12", "Wen");
-    let saves = describe_saves(&depot);
-    for replaced in [field_of("28", "Typo"), field_of("29", "Omar")] {
-        assert!(saves.contains(&replaced.unwrap()), "{saves}");
+        let served = serve(&depot, &[]);
+        for crew in [&tablet, &van] {
+            crew.sync(&served.address).unwrap();
+        }
+        assert_has("29", "Kofi");
+        assert_has("12", "Wen");
+        let saves = describe_saves(&depot);
+        for replaced in [field_of("28", "Typo"), field_of("29", "Omar")] {
+            assert!(saves.contains(&replaced.unwrap()), "{saves}");
+        }
     }
 }
 
 #[test]
 fn rejecting_the_held_wipe_keeps_the_save_before_it() {
-    let (_dir, [depot]) = thaw(["depot"]);
-    let wipe = depot.review().held().unwrap().remove(0).hold.commit;
-    depot.review().reject(wipe, KeyRange::ALL, "").unwrap();
-    assert_eq!(text(&main_of(&depot), "40"), field_of("40", "Noor"));
-    assert!(text(&main_of(&depot), "41").is_some());
+    for fleet in FLEETS {
+        let (_dir, [depot]) = thaw(fleet, ["depot"]);
+        let wipe = depot.review().held().unwrap().remove(0).hold.commit;
+        depot.review().reject(wipe, KeyRange::ALL, "").unwrap();
+        assert_eq!(text(&main_of(&depot), "40"), field_of("40", "Noor"));
+        assert!(text(&main_of(&depot), "41").is_some());
+    }
 }
 
 #[test]
 fn the_stored_index_finds_what_a_scan_would() {
-    let (_dir, [depot]) = thaw(["depot"]);
-    assert_eq!(depot.indexes().list().unwrap().len(), 1);
-    let query = Query { fields: vec![("owner".into(), "Kofi".into())], ..Query::default() };
-    let found = depot.find(&main_of(&depot), query, KeyRange::ALL).unwrap();
-    assert_eq!(found.matches().map(|it| it.unwrap().key).collect_vec(), ["21", "24"]);
+    for fleet in FLEETS {
+        let (_dir, [depot]) = thaw(fleet, ["depot"]);
+        assert_eq!(depot.indexes().list().unwrap().len(), 1);
+        let query = Query { fields: vec![("owner".into(), "Kofi".into())], ..Query::default() };
+        let found = depot.find(&main_of(&depot), query, KeyRange::ALL).unwrap();
+        assert_eq!(found.matches().map(|it| it.unwrap().key).collect_vec(), ["21", "24"]);
+    }
 }
 
 #[test]
@@ -151,7 +161,7 @@ fn an_old_depots_bundle_says_what_it_has_left_out() {
     for (name, lacking) in
         [("lacks-a-commit", "commits that it has merged"), ("lacks-a-file", "1 of the attachments")]
     {
-        let (dir, stored) = (tempfile::tempdir().unwrap(), fixture("../left-out-by-old-depots").join(name));
+        let (dir, stored) = (tempfile::tempdir().unwrap(), fixture("left-out-by-old-depots", name));
         copy_dir(&stored, &dir.path().join(name));
         let depot = Replica::open(dir.path().join(name)).unwrap();
         depot.confirm_members().unwrap();
@@ -165,7 +175,7 @@ fn an_old_depots_bundle_says_what_it_has_left_out() {
 #[test]
 fn the_rest_of_a_slip_that_was_rejected_in_part_stays_held() {
     let dir = tempfile::tempdir().unwrap();
-    copy_dir(&fixture("../slip-rejected-in-part-by-0.4/depot"), &dir.path().join("depot"));
+    copy_dir(&fixture("slip-rejected-in-part-by-0.4", "depot"), &dir.path().join("depot"));
     let depot = Replica::open(dir.path().join("depot")).unwrap();
     let held = || Vec::from_iter(depot.review().held().unwrap().iter().map(|it| it.hold.commit));
     let (slip, note) = (held(), larchdb::Rejecting { saves: "0".parse().ok(), ..Default::default() });
@@ -176,7 +186,7 @@ fn the_rest_of_a_slip_that_was_rejected_in_part_stays_held() {
 #[test]
 fn copying_an_earlier_releases_backup_leaves_it_as_it_was() {
     let dir = tempfile::tempdir().unwrap();
-    copy_dir(&fixture("backup"), &dir.path().join("backup"));
+    copy_dir(&fixture("release-0.4", "backup"), &dir.path().join("backup"));
     let backup = Replica::open(dir.path().join("backup")).unwrap();
     let before = backup.store().sequence().unwrap();
     assert!(backup.verify().unwrap().attachments.sound.count > 0);
