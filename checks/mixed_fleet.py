@@ -48,17 +48,18 @@ class MixedFleet:
 
     def serve_all(self) -> None:
         for name in (it for it in [*NAMES, LAST_OLD_DEPOT] if it not in self.servers):
-            peer = ["--peer", self.servers[self.uplinks[name]][1]] if name in self.uplinks else []
-            command = self.release[name].command(name, "serve", "--listen", "127.0.0.1:0", *peer)
-            server = subprocess.Popen(
-                command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=ENVIRONMENT
-            )
-            assert server.stdout
-            self.servers[name] = (
-                server,
-                next(it["address"] for it in map(json.loads, server.stdout) if "address" in it),
-            )
-            ThreadPoolExecutor(1).submit(server.stdout.read)
+            self.serve(name)
+
+    def serve(self, name: str) -> None:
+        peer = ["--peer", self.servers[self.uplinks[name]][1]] if name in self.uplinks else []
+        command = self.release[name].command(name, "serve", "--listen", "127.0.0.1:0", *peer)
+        server = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env=ENVIRONMENT)
+        assert server.stdout
+        self.servers[name] = (
+            server,
+            next(it["address"] for it in map(json.loads, server.stdout) if "address" in it),
+        )
+        ThreadPoolExecutor(1).submit(server.stdout.read)
 
     def stop(self, name: str) -> None:
         """Those that dial it stop first, since it will come back on another port."""

@@ -213,10 +213,15 @@ def compare(old: Fleet, new: Fleet, history: History, label: str) -> None:
     history.tally.update(commits=right["commits"], conflicts=right["conflicts"])
 
 
-def parse_arguments(module: str, description: str | None) -> argparse.Namespace:
+def make_parser(module: str, description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(f"python -m {module}", description=description)
     parser.add_argument("old", type=Path, help="the `larch` of an earlier release")
     parser.add_argument("--larch", type=Path, default=Path(__file__).parent.parent / "target/release/larch")
+    return parser
+
+
+def parse_arguments(module: str, description: str | None) -> argparse.Namespace:
+    parser = make_parser(module, description)
     parser.add_argument("--seeds", type=int, default=20)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--threads", type=int, default=4)
