@@ -13,7 +13,7 @@ A renewal is no newcomer, since a commit may be good only by it. Nor is a second
 | Option | Why, or why not |
 |---|---|
 | Only drop known facts before the lock | The first copy of each still stops the reader, and most copies arrive while the first is being stored. By reasoning |
-| Store every admission beside the link | The tester's trial, which gave 1.2 s. It would let a commit overtake its author's renewal |
+| Store every admission beside the link | The finder's trial, which gave 1.2 s. It would let a commit overtake its author's renewal |
 | Tell each peer which depots this one is linked to, and skip those | When a link fails, nobody knows how much it had carried. By reasoning |
 | **Only the signer sends at once. The others compare one digest when the joins pause, and send what they held back if it differs** | Chosen. It needs no knowledge of the links, and costs one call after a wave |
 

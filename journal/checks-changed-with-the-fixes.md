@@ -320,7 +320,7 @@ So the check's operator now adds that option when a second invitation meets this
 
 ## Second readings of the checks that changed after 0.4.0
 
-Each was read by a tester who had not written it. All that are not listed were judged as strict as before, or to assert behaviour that was replaced on purpose.
+Each was read by a model that had not written it. All that are not listed were judged as strict as before, or to assert behaviour that was replaced on purpose.
 
 | Change | Verdict | What followed |
 |---|---|---|

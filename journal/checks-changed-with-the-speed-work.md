@@ -11,7 +11,7 @@ A check must go by what the user did, never by what Larch recorded, and a wrong 
 Say that one van's file changes the area and another's the tax, and neither has synced. 0.4.0 gave a conflict. Now mainline gets a record that nobody checked, and no setting brings the conflict back.
 0.4.0 already merged a file's edit with work that had reached its branch, so the guard was only partial. This change takes it from crews that work apart too.
 
-The brief's promise holds to the letter, since every replica gets the same result and no edit is dropped. The changelog and `docs/reference/working-copies.md` state the change.
+The promise about merging holds to the letter, since every replica gets the same result and no edit is dropped. The changelog and `docs/reference/working-copies.md` state the change.
 At `c577c8e6`, the two pages above still make the old promise. So does `docs/design/history.md`, where "a write made while the setting was off" conflicts with any concurrent edit.
 The reader advised undoing the change, because the bug that it mends needs a revert, and showed in 2 of 600 stories. **It was undone,** with the changes to the checks in this table.
 

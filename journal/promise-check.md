@@ -338,7 +338,7 @@ These are the writes that seem to matter, among about fifty to the key `s/00`:
 **The rule was wrong to complain.** A van's branch goes by values. Van-4's pending C had replaced the first A, so van-2 took it to replace the A that depot-2 had kept, and marked the key provisional, as it must.
 `own_writes_show` allowed that only when the kept side was the reader's own write, and not when a later choice had replaced that write.
 
-Three replacements were tried, each read by a tester who had not written it:
+Three replacements were tried, each read by a model that had not written it:
 
 | Replacement | Verdict |
 |---|---|

@@ -12,3 +12,5 @@
 `crates/larchdb/tests/bundles/bundles_do_all_that_a_sync_does.rs`. It failed before the fix.
 
 **Cost.** 32 bytes for each other depot. An operator who never applies the first bundle is not told so by the reply.
+
+**Since replaced.** That cost could lose work, so a reply now speaks only for a bundle that its maker has applied. The test is `a_reply_does_not_speak_for_a_bundle_that_was_never_applied`.

@@ -8,4 +8,4 @@
 
 **Fix.** A merged save counts only for an hour. It must count at first: on a serving depot a typo merges within seconds, and its author's `undo` would take a colleague's newer save.
 
-**Test.** `a_save_that_merged_long_ago_puts_no_undo_in_doubt`.
+**Test.** `a_save_that_merged_long_ago_puts_no_undo_in_doubt`, which went when [`undo` came to take only a save from the same session](R2197-undo-took-the-save-of-another-person-on-the-same-account.md).
