@@ -6,6 +6,6 @@
 
 **Cause.** A van's preview takes the withdrawn deletion out of the conflict by value. It cannot see that the office's revert also stands behind that side. Mainline is right.
 
-**Open.** No fix has been tried.
+**Fix.** The record was a side only to show what the crew had deleted, so it goes with that deletion. See [L3201](L3201-a-vans-revert-hid-a-conflict-over-a-lot.md).
 
-**Test.** [A script](../../checks/open_bugs/a-van-shows-a-reverted-piece-again.py) that is expected to fail.
+**Test.** `reverting_the_deletion_of_a_reverted_piece_does_not_show_that_piece`, in `crates/larchdb/tests/land/a_van_or_a_device_never_guesses_a_lot.rs`.

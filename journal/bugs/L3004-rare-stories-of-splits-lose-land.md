@@ -16,6 +16,27 @@
 
 **Fix.** Seed 711381 came from the fix of [L2800](L2800-a-van-brings-back-a-deleted-piece.md). The ruling noted the fallen change's absence as the present lot's, so keeping it asked nothing. The note now names that change.
 
-**Open.** The other eight are older, and not traced. A further 500 stories gave one more, seed 714923, which covers land twice.
+The others were older. Each was shrunk to its fewest steps, and replayed with every key's sides and lineage printed after each step. So were the failures of further runs. They had no common cause:
 
-**Test.** [A script](../../checks/open_bugs/rare-stories-of-splits-lose-land.sh) that is expected to fail, and `test_stories_that_once_ended_wrong` for the one that is fixed.
+| Cause | Seeds |
+|---|---|
+| [A file's change passed for one on record](L3200-a-files-change-passed-for-one-on-record.md) | 711062, 800300, 801532, 810339 |
+| [A van's revert hid a conflict](L3201-a-vans-revert-hid-a-conflict-over-a-lot.md) | 711686, 713177 |
+| [A revert missed a resolution](L3202-a-revert-missed-a-resolution-that-left-no-trace.md) | 712206, 802750 |
+| [A revived split brought back reverted edits](L3203-a-revived-split-brought-back-reverted-edits.md) | 713514, 800039 |
+| [A ruling took a record for another lot's](L3204-a-ruling-took-a-record-for-another-lots.md) | 714923, 802476 |
+| [A split outlived a deletion that was in conflict](L3205-a-split-outlived-a-deletion-that-was-in-conflict.md) | 802643, 811884 |
+
+In seed 714026 no side shows the deletion, since the new lot has replaced it. `resolve` now says that it drops that deletion, as it already did against a change that stands.
+
+## Open
+
+| Seeds | Cause |
+|---|---|
+| 713029 | Without outlines, nothing tells a row that was drawn under a deleted lot's number from one that a script wrote again. It is saved as an edit |
+| 713871, 800680 | A file's edit or split that the branch shows already makes no write, so it goes when the other work is reverted |
+| 810872 | Against a split, each side is the record as its author wrote it. A check-in's record can carry a field that has since been reverted |
+
+Seeds 804376, 804930, 810403 and 810457 are the judge's mistakes. The office chose against an edit, and the side that it kept had the same value in that field. The judge then wants the edit on the other pieces too.
+
+**Test.** `test_stories_that_once_ended_wrong`, and for the open ones [a script](../../checks/open_bugs/rare-stories-of-splits-lose-land.sh) that is expected to fail.

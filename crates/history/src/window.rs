@@ -195,15 +195,15 @@ impl<'a> Window<'a> {
     }
 
     /// They can decide whether a put-back counts. And they can have replaced a write that was written off at the
-    /// time of their burial, or that lay under one. And a split among them can show that two deletions are of different lots.
+    /// time of their burial, or that lay under one. And a split or a deletion among them can show that two absences
+    /// only seem to agree.
     fn do_buried_writes_matter(&self) -> Result<bool> {
         let has_deletions =
             self.acts.values().filter(|act| act.is_plain() && act.new.value().is_none()).count() > 1;
         for &buried in self.inside.iter().filter(|id| !self.acts.contains_key(id)) {
             if has_deletions
-                && let lot = self.act(buried)?.lot
-                && lot.starts_a_use
-                && lot.has_lineage
+                && let act = self.act(buried)?
+                && (act.is_a_change() || act.new.holds(&None) && self.acts.values().any(Act::is_a_change))
             {
                 return Ok(true);
             }

@@ -35,7 +35,7 @@ pub struct Changes {
 impl Changes {
     /// For an edit that joins the key's values, and was `made_from` that record if it opens a conflict.
     pub fn joining(self, made_from: Option<Option<Bytes>>) -> Effect {
-        match (self.differ(), self.shown) {
+        match (self.differ() || self.are_disputed && made_from.is_some(), self.shown) {
             (true, Some(mut shown)) => Effect::JoinsLate(made_from, shown.pop()),
             _ => Effect::Joins(made_from),
         }
@@ -124,6 +124,6 @@ impl FileEdit<'_> {
             return Ok(true);
         }
         // The sides of a conflict may be of any of the key's lots.
-        changes().map(|it| it.differ() || state.is_conflict() && !it.now.is_empty())
+        changes().map(|it| it.differ() || it.are_disputed || state.is_conflict() && !it.now.is_empty())
     }
 }

@@ -233,10 +233,17 @@ impl<'a> Case<'a> {
         // Rival creations share no fields.
         let is_whole = !self.acts[act].is_by_field || self.base == Some(None);
         if let Some(side) = side.filter(|_| start.len() > 1 && is_whole) {
+            if let Some(gone) = whole_lots::sides_that_go_with_a_deletion(self, act) {
+                self.claims.retain(|claim| claim.act.is_some() || !gone.contains(&claim.side.value));
+                return;
+            }
+            let is_over_a_withdrawal = whole_lots::is_over_a_withdrawal(self, act);
             self.claims.remove(side);
             // The other sides have replaced the base, and nothing that this one wrote since.
             let Act { old, .. } = &self.acts[act];
-            let is_restored = |side: &Side| self.base.as_ref().is_some_and(|base| *base != side.value);
+            let is_restored = |side: &Side| {
+                is_over_a_withdrawal || self.base.as_ref().is_some_and(|base| *base != side.value)
+            };
             for side in old
                 .sides(None)
                 .into_iter()

@@ -49,6 +49,11 @@ impl Act {
         self.is_plain() && !self.old.is_conflict() && self.new.value().is_none()
     }
 
+    /// Whether it sets a deletion against the key's records, as a late file's does, and is part of no change.
+    pub fn joins_a_deletion(&self) -> bool {
+        self.adds_sides() && self.new.holds(&None) && !self.old.holds(&None) && !self.lot.has_lineage
+    }
+
     /// Whether an unseen edit could merge with it. A write of a whole value conflicts without this rule.
     pub fn may_hide_a_move(&self) -> bool {
         !self.new.is_conflict() && (self.is_by_field || !self.targets.is_empty()) && self.old != self.new

@@ -31,6 +31,11 @@ pub struct LotRole {
 }
 
 impl Act {
+    /// Whether it frees or fills the key by a split, join or renumbering.
+    pub fn is_a_change(&self) -> bool {
+        self.lot.starts_a_use && self.lot.has_lineage
+    }
+
     /// Whether it is a ruling that leaves `side` in the conflict. A side that it takes out may have some of the same fields.
     pub(super) fn keeps_whole(&self, side: &Option<Bytes>) -> bool {
         self.lot.keeps_lots_whole && self.lot.has_lineage && self.adds_sides() && self.new.holds(side)
@@ -65,6 +70,37 @@ pub fn is_a_use_taken_back(case: &Case, maker: usize) -> bool {
     let Act { id, lot, .. } = &case.acts[maker];
     let takes_it = |it: &Act| it.kind == Kind::Withdraw && it.lot.takes_a_use_back && it.targets.contains(id);
     lot.has_lineage && !lot.is_of_lineage && case.acts[maker].is_plain() && case.acts.iter().any(takes_it)
+}
+
+fn starting_sides<'a>(case: &'a Case) -> impl Iterator<Item = &'a Side> + Clone {
+    case.claims[case.claims_of(None)].iter().map(|claim| &claim.side)
+}
+
+/// A conflict over a deletion can have the deleted lot as a side, which nobody saved. If the starting state is such a
+/// conflict, these values leave it when `act`, one of those deletions, is withdrawn. The absence is another's too.
+pub fn sides_that_go_with_a_deletion(case: &Case, act: usize) -> Option<Vec<Option<Bytes>>> {
+    let (act, records) = (&case.acts[act], starting_sides(case).filter(|side| side.value.is_some()));
+    let absence = starting_sides(case).find(|side| side.value.is_none())?;
+    if !act.is_a_deletion() {
+        return None;
+    }
+    let is_the_deleted_lot = |Side { value, commits, .. }: &Side| {
+        commits.contains(&act.id.short())
+            || act.old.holds(value) && commits.first().is_some_and(|id| absence.commits.contains(id))
+    };
+    if records.clone().all(is_the_deleted_lot) {
+        return Some(records.map(|side| side.value.clone()).collect());
+    }
+    // A late file's deletion could only add its lot as a side, and is still at odds with what comes back.
+    let is_of_a_file = |side: &Side| case.base.as_ref() == Some(&side.value) && act.old.holds(&side.value);
+    (act.lot.has_lineage && records.clone().any(is_of_a_file)).then(Vec::new)
+}
+
+/// Whether the starting state sets work on a lot against its taking back, so that no other side has replaced what `act` did.
+pub fn is_over_a_withdrawal(case: &Case, act: usize) -> bool {
+    let (act, mut sides) = (&case.acts[act], starting_sides(case));
+    let Some(first) = sides.next() else { return false };
+    act.lot.starts_a_use && first.commits.iter().any(|id| sides.clone().all(|side| side.commits.contains(id)))
 }
 
 /// Sets the latest of the `strays`, each as its author wrote it, against what the key has `without` them.
@@ -155,12 +191,10 @@ fn is_displaced(case: &Case, judge: &Judge, claim: usize, mover: usize) -> Resul
 /// The `latest` claims have all deleted the key. If one deleted a lot that had moved away, they only seem to agree.
 pub fn disputed_deletion(case: &Case, judge: &Judge, latest: &BTreeSet<usize>) -> Result<Option<Verdict>> {
     let acts = BTreeSet::from_iter(latest.iter().filter_map(|&claim| case.claims[claim].act));
-    let deletions =
-        acts.iter().filter(|&&it| case.acts[it].is_a_deletion() && !case.acts[it].lot.has_lineage);
-    let movers = case
-        .acts
-        .iter()
-        .positions(|Act { lot, .. }| lot.starts_a_use && lot.has_lineage || lot.adds_an_absence);
+    let deletes = |act: &Act| act.is_a_deletion() && !act.lot.has_lineage || act.joins_a_deletion();
+    let kept = with_kept_absences(case, &acts);
+    let deletions = kept.iter().filter(|&&it| deletes(&case.acts[it]) && judge.stands(it));
+    let movers = case.acts.iter().positions(|act| act.is_a_change() || act.lot.adds_an_absence);
     let mut sides = Vec::new();
     for (&deleter, mover) in deletions.cartesian_product(movers.filter(|&it| judge.stands(it))) {
         if !case.saw(deleter, mover)?
@@ -176,6 +210,19 @@ pub fn disputed_deletion(case: &Case, judge: &Judge, latest: &BTreeSet<usize>) -
         writers: acts.iter().map(|&act| case.acts[act].id).collect(),
         has_nameless_side: latest.iter().any(|&claim| case.claims[claim].act.is_none()),
     }))
+}
+
+/// The `acts`, which leave the key absent, and the writes behind each absent side that one of them chose in a conflict.
+fn with_kept_absences(case: &Case, acts: &BTreeSet<usize>) -> BTreeSet<usize> {
+    let (mut found, mut named) = (BTreeSet::new(), BTreeSet::new());
+    for (at, act) in case.acts.iter().enumerate().rev() {
+        if acts.contains(&at) || !named.is_empty() && named.contains(&act.id.short()) {
+            found.insert(at);
+            let chosen = act.old.sides(None).into_iter().filter(|it| act.is_plain() && it.value.is_none());
+            named.extend(chosen.flat_map(|side| side.commits));
+        }
+    }
+    found
 }
 
 /// Those of `claims` whose work no later one among them carries. None carries work across one of the `movers`.

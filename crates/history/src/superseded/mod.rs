@@ -156,6 +156,10 @@ pub struct Folded {
 }
 
 impl Folded {
+    fn includes(&self, key: &str) -> bool {
+        self.edited.contains(key) || self.deleted.contains(key)
+    }
+
     fn is_empty(&self) -> bool {
         *self == Folded::default()
     }
@@ -253,10 +257,10 @@ pub struct Lineage {
     /// No commit shows what a late file had seen, and no value shows a van which lot was deleted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     late_sides: BTreeMap<String, Use>,
-    /// Counts the rulings that changed the record, and nothing else here. They too must conflict with what they had not
-    /// heard of.
+    /// Counts the rulings that changed the record or revived an earlier change, and left nothing else here to show it. They
+    /// too must conflict with what they had not heard of, and stop a revert of the last change.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    retold: Option<u64>,
+    pub retold: Option<u64>,
     /// On a limited member, this alone stands for a lineage that names keys outside its ranges.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     withheld: Option<String>,

@@ -66,7 +66,7 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
                 keys.extend(change.keys().map(String::as_str));
             }
             let is_told_whole = sides.iter().any(|side| side.changes.iter().any(|it| it.id == change.id));
-            if !stood && stands && !self.finds_its_parents(&before, change)? {
+            if !stood && stands && !self.may_stand_again([&before, &after], change)? {
                 return Err(cannot_stand(key));
             }
             if stood && !stands && !is_told_whole {
@@ -175,10 +175,19 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
     }
 
     /// Whether a change that is to stand again would bring back no edit that was reverted with it, and hide no later one.
-    fn finds_its_parents(&self, family: &Family, change: &Succession) -> Result<bool> {
+    fn may_stand_again(&self, [family, after]: [&Family; 2], change: &Succession) -> Result<bool> {
         let is_reverted =
             |key: &String| family.sides(key).iter().any(|side| side.reverted.contains(&change.id));
-        for key in change.parents().filter(|key| is_reverted(key)) {
+        let is_reverted = change.parents().any(is_reverted);
+        for key in change.keys().filter(|key| is_reverted && change.is_listed_at(key)) {
+            let made = Some(change.id.clone());
+            let mut is_built_on = after.enders(key, &made).any(|it| after.stands(it));
+            for side in self.state(key.as_bytes())?.values().filter(|_| change.folded.includes(key)) {
+                is_built_on |= self.uses_of(family, key, side)?.contains(&made);
+            }
+            if change.folded.includes(key) && !is_built_on {
+                return Ok(false);
+            }
             let found = family.use_before(change, key);
             let is_there = family.maker(&found).is_none_or(|maker| family.stands(maker));
             let rival = family.enders(key, &found).find(|it| family.stands(it));
@@ -236,9 +245,9 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         let base = state.base().filter(|_| state.is_conflict());
         let mut restored = decision.found_by_losers(key, now);
         restored.retain(|value| base.as_ref().is_some_and(|base| base != value) && !own.contains(value));
-        let uncovered = match own.is_empty() && decision.was_only_reverted(key, now) {
-            true => self.uses.before_the_last_revert(key)?,
-            false => None,
+        let uncovered = match decision.only_reverted(key, now).filter(|_| own.is_empty()) {
+            Some(change) => self.uses.before_the_revert_of(change, key)?,
+            None => None,
         };
         if own.is_empty() && decision.found_by_losers(key, now).is_empty() {
             decision.after.maker(now).map_or(Ok(()), |maker| decision.after.require_in_reach(maker))?;
@@ -296,15 +305,26 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             let used = family.late_use(key, side).or_else(|| self.use_of_an_absence(decision, key, side));
             lineage = used.into_iter().fold(lineage, |it, used| it.with_late_side(side, used));
         }
+        // The last change may owe its standing to this ruling, and then cannot be reverted alone.
+        let leaves_no_trace = |it: &Succession| match (decision.before.stands(it), family.stands(it)) {
+            (false, true) => Some(&it.id) != lineage.last_id(),
+            (true, false) => sides.iter().any(|side| side.overruled.contains(it)),
+            _ => false,
+        };
+        let upholds = family.at(key).any(leaves_no_trace);
+        let count = sides.iter().filter_map(|side| side.retold).max();
+        let next = Some(count.unwrap_or(0).wrapping_add(1));
         let state = match sides {
             [only] if is_decided => {
-                lineage.retold = only.retold;
-                if lineage == *only && has_new_record {
-                    lineage.retold = Some(only.retold.unwrap_or(0).wrapping_add(1));
+                lineage.retold = count;
+                if upholds || lineage == *only && has_new_record {
+                    lineage.retold = next;
                 }
                 State::Settled(lineage.value())
             }
-            _ if is_decided => State::Settled(lineage.value()),
+            _ if is_decided => {
+                State::Settled(Lineage { retold: next.filter(|_| upholds), ..lineage }.value())
+            }
             // One more side keeps the conflict open, if another replica meanwhile chooses a change that has fallen.
             [_, _, ..] if family.at(key).any(|it| family.stands(it) != decision.before.stands(it)) => {
                 stored.clone().joined(&lineage.value(), self.author)
@@ -329,13 +349,12 @@ impl Decision<'_> {
         losers.flat_map(values).flatten().unique().collect()
     }
 
-    /// Whether that use has stood all along, and the one change that ended it is the key's only reverted one.
-    fn was_only_reverted(&self, key: &str, found: &Use) -> bool {
-        let reverted = self.after.sides(key).iter().flat_map(|side| &side.reverted).unique().collect_vec();
-        let enders = self.after.enders(key, found).map(|it| &it.id).collect_vec();
-        enders.len() == 1
-            && enders == reverted
-            && self.before.maker(found).is_none_or(|it| self.before.stands(it))
+    /// The key's only reverted change, if that alone has ended the use, and the use has stood all along.
+    fn only_reverted(&self, key: &str, found: &Use) -> Option<&String> {
+        let reverted = self.after.sides(key).iter().flat_map(|side| &side.reverted).all_equal_value().ok()?;
+        let ender = self.after.enders(key, found).exactly_one().ok()?;
+        let has_stood = self.before.maker(found).is_none_or(|it| self.before.stands(it));
+        (ender.id == *reverted && has_stood).then_some(reverted)
     }
 
     /// What the key is to have in that use, if it has no value for it. There are several if the changes disagree.

@@ -221,8 +221,8 @@ impl<'a> Uses<'a> {
         was_also_deleted(&self.sight, &key, &writers)
     }
 
-    /// Whether a crew deleted the key's lot and drew another there, unaware of a change of the first. No side of their
-    /// conflict shows that deletion.
+    /// Whether a crew deleted the key's lot and drew another there, unaware of a change of the first or of its revert. No
+    /// side of their conflict shows that deletion.
     pub(super) fn hides_a_deletion(&self, key: &str) -> Result<bool> {
         let acts = if self.is_on_a_depot { self.acts(&key.to_owned().into())? } else { Vec::new() };
         let named = self.state(key.as_bytes())?.sides(None).into_iter().filter(|it| it.value.is_some());
@@ -232,6 +232,7 @@ impl<'a> Uses<'a> {
             .filter(|act| act.is_plain() && act.old.value().is_some())
             .partition(|act| act.lot.has_lineage);
         let writers = acts.iter().filter(|act| named.contains(&act.id.short()));
+        let reverts = acts.iter().filter(|act| act.lot.takes_a_use_back);
         for (act, writer) in others.into_iter().cartesian_product(writers) {
             let deletes = act.is_a_deletion()
                 || creates_a_feature(&self.sight, &*self.sight.commit(act.id)?, key.as_bytes(), act)?;
@@ -241,15 +242,32 @@ impl<'a> Uses<'a> {
                         return Ok(true);
                     }
                 }
+                for (revert, &change) in
+                    reverts.clone().flat_map(|it| it.targets.iter().map(move |id| (it, id)))
+                {
+                    if self.sight.saw(act.id, change)? && !self.sight.saw(writer.id, revert.id)? {
+                        return Ok(true);
+                    }
+                }
             }
         }
         Ok(false)
     }
 
-    /// What the key had before the last commit whose change of it was reverted. That may have edited it first.
-    pub(super) fn before_the_last_revert(&self, key: &str) -> Result<Option<Option<Bytes>>> {
+    /// What the key had before the commit that made `change` and was reverted. That may have edited it first.
+    pub(super) fn before_the_revert_of(&self, change: &String, key: &str) -> Result<Option<Option<Bytes>>> {
         let acts = if self.is_on_a_depot { self.acts(&key.to_owned().into())? } else { Vec::new() };
-        let revert = acts.iter().rfind(|act| act.kind == Kind::Withdraw && act.lot.takes_a_use_back);
+        let mut makers = Vec::new();
+        for act in acts.iter().filter(|act| act.lot.has_lineage) {
+            let left =
+                self.sight.commit(act.id)?.change.after.state(self.sight.session, &lineage_key(key))?;
+            makers.extend(
+                left.values().any(|it| Lineage::read(it.as_ref()).ids().contains(change)).then_some(act.id),
+            );
+        }
+        let is_a_revert = |act: &&Act| act.kind == Kind::Withdraw && act.lot.takes_a_use_back;
+        let revert =
+            acts.iter().filter(is_a_revert).rfind(|act| act.targets.iter().any(|it| makers.contains(it)));
         let first = acts.iter().find(|act| revert.is_some_and(|it| it.targets.contains(&act.id)));
         // What follows a revert may be its cancelling.
         let first = first.filter(|act| act.targets.is_empty());
@@ -261,6 +279,10 @@ impl<'a> Uses<'a> {
         // An edit that it had found may have been reverted since.
         let is_of_those =
             |act: &&Act| !writers.contains(&act.id) && act.targets.iter().any(|it| writers.contains(it));
+        // Then the change that had made the lot was reverted, and stands only because it was made again.
+        if acts.iter().filter(is_of_those).any(|act| act.lot.takes_a_use_back) {
+            return Ok(None);
+        }
         let withdrawals = acts.iter().filter(is_of_those).map(|act| act.id).collect_vec();
         if withdrawals.is_empty() {
             return Ok(Some(first.old.value().cloned()));
@@ -343,7 +365,7 @@ impl Trail<'_> {
     ) -> Result<BTreeSet<Use>> {
         let key = self.key;
         // A disputed deletion has the record that it found as a side.
-        if act.is_a_deletion() && value.is_some() {
+        if (act.is_a_deletion() || act.joins_a_deletion()) && value.is_some() {
             return self.in_state(&act.old, value, act.id);
         }
         // A ruling may since have cleared what a file noted there.
@@ -353,7 +375,12 @@ impl Trail<'_> {
         }
         let uses = lineage.values().map(|side| Lineage::read(side.as_ref()).last_id().cloned());
         let uses = BTreeSet::from_iter(uses);
-        let made_it = |it: &Use| self.family.maker(it).is_some_and(|change| change.after(key) == *value);
+        // Its own change may since have been taken off the record.
+        let changes = lineage.values().flat_map(|side| Lineage::read(side.as_ref()).changes).collect_vec();
+        let made_it = |made: &Use| {
+            let maker = self.family.maker(made).or(changes.iter().find(|it| Some(&it.id) == made.as_ref()));
+            maker.map_or(made.is_some(), |change| change.after(key) == *value)
+        };
         if uses.len() == 1 {
             Ok(uses)
         } else if wrote && !act.old.holds(value) && uses.iter().any(made_it) {

@@ -226,3 +226,36 @@ fn the_deletion_of_one_of_two_equal_pieces_does_not_pass_for_their_parents() {
     let refusal = resolve(&home(&other), "7", 0).unwrap_err().to_string();
     assert!(refusal.contains("resolve it on a depot"), "{refusal}");
 }
+
+#[test]
+fn reverting_the_deletion_of_a_reverted_piece_does_not_show_that_piece() {
+    let fleet = fleet_with("7");
+    let main = home(&fleet.depot);
+    main.commit("").unwrap();
+    supersede(&main, &["7"], &[("70", 0..8)]);
+    let renumbering = main.commit("").unwrap().unwrap();
+    let van = fleet.van("van-1");
+    home(&van).delete("70").unwrap();
+    let deletion = home(&van).commit("").unwrap().unwrap();
+    main.revert(&renumbering.short()).unwrap();
+    fleet.sync(&van);
+    home(&van).revert(&deletion.short()).unwrap();
+    assert_eq!(map(&home(&van)), "7=0..8");
+}
+
+#[test]
+fn reverting_a_split_or_the_deletion_that_it_met_does_not_show_the_parent() {
+    for (reverter, due) in [(0, ""), (1, "20=0..4 21=4..8")] {
+        let fleet = fleet_with("7");
+        let vans = ["van-1", "van-2"].map(|name| fleet.van(name));
+        supersede(&home(&vans[0]), &["7"], &[("20", 0..4), ("21", 4..8)]);
+        home(&vans[1]).delete("7").unwrap();
+        let commits = vans.each_ref().map(|van| home(van).commit("").unwrap().unwrap());
+        sync(&fleet, &[&vans[0], &vans[1], &vans[0]]);
+        let van = &vans[reverter];
+        home(van).revert(&commits[reverter].short()).unwrap();
+        assert_eq!(map(&home(van)), due);
+        fleet.sync(van);
+        assert_eq!(map(&home(van)), due);
+    }
+}

@@ -26,12 +26,25 @@ impl Family<'_> {
         self.parents.iter().chain(&self.children).map(|edit| &edit.key)
     }
 
+    /// Whether its parents have been through changes that the file had not seen, none of which is this one.
+    fn has_a_rival(&self, version: &Snapshot) -> Result<bool> {
+        let mut unseen = Vec::new();
+        for Edit { key, lineage: seen, .. } in self.parents.iter().filter(|it| it.base.is_some()) {
+            let Some(seen) = seen else { continue };
+            let state = version.state(lineage_key(key))?;
+            let changes = state.values().flat_map(|side| Lineage::read(side.as_ref()).changes);
+            unseen.extend(changes.filter(|it| !seen.contains(&it.id)));
+        }
+        let keys = BTreeSet::from_iter(self.keys());
+        Ok(!unseen.is_empty() && unseen.iter().all(|it| it.keys().ne(keys.iter().copied())))
+    }
+
     /// What the change that replaces `from` with `into` may hold besides.
     fn folded(&self, from: &Entries, into: &Entries) -> Folded {
         let is_another_lot = |edit: &Edit| edit.takes_over_key || edit.is_redrawn;
         let is_named = |key: &String| self.children.iter().any(|child| child.parents.contains(key));
         let is_edited = |child: &&&Edit| {
-            let own = Some(&child.key).filter(|_| !is_another_lot(child));
+            let own = Some(&child.key).filter(|_| !is_another_lot(child) || child.parents.is_empty());
             let mut parents = child.parents.iter().chain(own).filter_map(|key| from.0.get_key_value(key));
             into.0.get_key_value(&child.key).is_some_and(|new| parents.any(|old| differ_in_a_field(old, new)))
         };
@@ -121,7 +134,7 @@ fn links_of_a_chain<'a>(members: &[&'a Edit]) -> Option<Vec<Family<'a>>> {
 
 fn changes_land(edit: &Edit) -> Result<bool> {
     let [Some(base), Some(edited)] = edit.records()? else { return Ok(true) };
-    Ok(Place::changed(&base, &edited).iter().any(Place::is_outline))
+    Ok(edit.takes_over_key || Place::changed(&base, &edited).iter().any(Place::is_outline))
 }
 
 /// Whether the feature is as a split or join left it, of which `version` has no trace. Splitting it further would lose
@@ -169,10 +182,12 @@ impl Plan<'_> {
     /// Adds the lineage of a family whose edits are in the plan already.
     pub(super) fn record(&mut self, family: &Family) -> Result<()> {
         let Family { parents, children } = family;
-        if !parents.iter().chain(children).any(|edit| self.writes.contains_key(edit.key.as_bytes())) {
+        let version = self.report.saved.clone();
+        if !family.keys().any(|key| self.writes.contains_key(key.as_bytes()))
+            && !family.has_a_rival(&version)?
+        {
             return Ok(());
         }
-        let version = self.report.saved.clone();
         let (mut from, mut into) = (Entries::default(), Entries::default());
         let mut lineages = BTreeMap::<String, (Lineage, Effect)>::new();
         for Edit { key, edited, .. } in children {

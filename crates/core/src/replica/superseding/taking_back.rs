@@ -78,6 +78,7 @@ pub fn withdrawn_by(edit: &HeadEdit, changes: &[Change], marks: Tree) -> Result<
         let has_ruled = |side: &&Lineage| {
             let is_news = |it: &&Succession| !written.iter().any(|own| own.overruled.contains(it));
             side.overruled.iter().filter(is_news).any(|it| !side.reverted.contains(&it.id))
+                || written.iter().all(|own| own.retold < side.retold)
         };
         if with_it.iter().any(has_ruled) {
             return Err(moved_on(lot, "has had a conflict resolved since; revert the resolution first"));

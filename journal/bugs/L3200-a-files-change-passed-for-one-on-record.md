@@ -1,0 +1,12 @@
+# L3200: A file's change passed for one on record
+
+**Found by** random stories of survey crews: seeds 711062, 800300, 801532 and 810339.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A file swapped two lots with no outlines, and joined one to a third. Resolving against another swap left a lot under no key | A cell of `larch_parents` was taken for one that a script had written back, since the other swap had the same parent and child. So half of the change had no lineage | A parent whose key another row has taken has changed its land, with or without outlines |
+| A file deleted a lot and gave its number to a neighbour. The van had meanwhile renumbered both, and the deletion was gone | The file's records equalled the branch's at both keys, so its change was not recorded | It is recorded if its parents have been through other changes that the file had not seen |
+| A file joined two lots, and drew a new one under the freed number. When the join lost, the new lot went unasked | The drawn row counted as an unedited piece | It is compared with the lot that had its number, and so becomes a conflict |
+| An export's edit of a piece with no outline went to the parent, after the split had been reverted | The lineage was in conflict, and only the side that reads return was compared | A disputed lineage counts as changed |
+
+**Test.** Those seeds, in `test_stories_that_once_ended_wrong`.
