@@ -8,4 +8,4 @@
 
 **Fix.** It reads only those that are here. Until the others come, it may miss the part of a refill that is in them.
 
-**Test.** None is in the project yet.
+**Test.** `review_does_not_wait_for_a_crews_old_commits_because_of_an_unrelated_revert` in `crates/sync/src/tests/ageing/a_depot_works_before_its_history_comes.rs`.

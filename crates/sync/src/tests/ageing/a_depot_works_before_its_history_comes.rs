@@ -20,7 +20,7 @@ use crate::tables::{ARREARS, TIERS};
 use crate::tests::support::members::bundle;
 use crate::tests::support::photos::round;
 use crate::tests::support::{commit_edit, home, in_memory, main_of, text};
-use crate::{Coverage, Edit, Environment, Error, KeyRange, Limits, Replica, Result, Role};
+use crate::{Coverage, Edit, Environment, Error, KeyRange, Limits, PolicyChange, Replica, Result, Role};
 
 /// The source, what aged it, and a new depot on `disk`.
 fn fleet(disk: &MemoryDisk) -> (Replica, Ager, Replica) {
@@ -238,6 +238,26 @@ fn a_van_takes_the_copies_that_it_can_give_and_does_not_keep_asking_for_the_rest
     sync(&new, &source).unwrap();
     sync(&van, &new).unwrap();
     assert!(!van.holdings().awaits_copies().unwrap());
+}
+
+#[test]
+fn review_does_not_wait_for_a_crews_old_commits_because_of_an_unrelated_revert() {
+    let source = in_memory(&MemoryDisk::new());
+    source.review().set_policy(PolicyChange { edits: Some(25), ..PolicyChange::default() }).unwrap();
+    commit_edit(&home(&source), Edit::put("elsewhere", "orchard"));
+    source.integrate().unwrap();
+    home(&source).revert(&commit_edit(&home(&source), Edit::delete("elsewhere")).short()).unwrap();
+    source.integrate().unwrap();
+    let lost = join(&source, "van-1", Role::Van);
+    home(&lost).save((0..40).map(|it| Edit::put(format!("lot/{it}"), "new"))).unwrap();
+    sync(&lost, &source).unwrap();
+    // Its replacement has no copy of that commit to give.
+    source.revoke("van-1").unwrap();
+    let new = cloned_after(600, &source);
+    let van = join(&new, "van-1", Role::Van);
+    home(&van).put("note/599", "corrected").unwrap();
+    sync(&van, &new).unwrap();
+    assert_eq!(text(&main_of(&new), "note/599").unwrap(), "corrected");
 }
 
 #[test]
