@@ -25,6 +25,10 @@ impl TestVan {
         TestVan { replica, home, linked, fleet }
     }
 
+    pub fn depot(&self) -> &larchdb::Replica {
+        &self.fleet.depot
+    }
+
     pub fn sync(&self) {
         self.fleet.sync(&self.linked);
     }

@@ -28,7 +28,8 @@ impl fmt::Display for Hold {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub enum HoldReason {
-    /// The policy names its author, or its author's new key has brought back a written-off commit of a revoked one.
+    /// The policy names its author, or its author's new key has brought back a written-off commit of a revoked one. Or it is
+    /// in the format of Larch 0.1, and credits a side of a conflict to another member.
     Member,
     /// It brings its author's deletions of that day to so many. With 0, they may be the rest of a rejected wipe.
     Deletes(u64),
@@ -64,7 +65,8 @@ impl fmt::Display for HoldReason {
             HoldReason::REST_OF_EDITS => write!(out, "its edits may be the rest of a rejected slip"),
             HoldReason::Member => write!(
                 out,
-                "the fleet's policy holds all of that member's work, or some that its revoked key made was written off"
+                "the fleet's policy holds all of that member's work, or some that its revoked key made was written off, \
+                 or it puts another member's name on a side of a conflict"
             ),
             HoldReason::Deletes(total) => {
                 write!(out, "it brings the day's deletions to {total}, which is over the fleet's limit")

@@ -9,6 +9,7 @@ use super::fields::{Part, Parts, Sameness};
 use super::moved_land::{dispute_deletion, dispute_displaced_edits};
 use super::replacing::Judge;
 use super::undisputed::{Removed, beneath_removals};
+use super::whole_lots::credit_disputed_move;
 use super::{Case, Claim, Verdict};
 use crate::{Result, Side, State};
 
@@ -94,7 +95,7 @@ pub fn verdict(
     let disputes_a_move =
         |&claim: &usize| case.claims[claim].act.is_some_and(|act| case.acts[act].disputes_a_move());
     if !joined.is_empty() && joined.iter().all(disputes_a_move) {
-        state = state.with_authors_exchanged();
+        state = credit_disputed_move(case, state, &deciding, &joined);
     }
     let acts = deciding.union(&joined).filter(|_| state.is_conflict()).map(|&claim| case.claims[claim].act);
     Ok(Verdict {

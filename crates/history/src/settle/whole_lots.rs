@@ -36,6 +36,12 @@ impl Act {
         self.lot.starts_a_use && self.lot.has_lineage
     }
 
+    /// Whether its own commit shows that it found `record`. Any other commit can claim what it likes, so only then may this
+    /// act's author be named on that record.
+    fn had(&self, record: &Option<Bytes>) -> bool {
+        self.old.holds(record)
+    }
+
     /// Whether it is a ruling that leaves `side` in the conflict. A side that it takes out may have some of the same fields.
     pub(super) fn keeps_whole(&self, side: &Option<Bytes>) -> bool {
         self.lot.keeps_lots_whole && self.lot.has_lineage && self.adds_sides() && self.new.holds(side)
@@ -195,18 +201,24 @@ pub fn disputed_deletion(case: &Case, judge: &Judge, latest: &BTreeSet<usize>) -
     let kept = with_kept_absences(case, &acts);
     let deletions = kept.iter().filter(|&&it| deletes(&case.acts[it]) && judge.stands(it));
     let movers = case.acts.iter().positions(|act| act.is_a_change() || act.lot.adds_an_absence);
-    let mut sides = Vec::new();
+    let (mut sides, mut unnamed) = (Vec::new(), BTreeSet::new());
     for (&deleter, mover) in deletions.cartesian_product(movers.filter(|&it| judge.stands(it))) {
         if !case.saw(deleter, mover)?
             && !case.saw(mover, deleter)?
             && !is_resolved(case, judge, [mover, deleter])?
         {
-            let (deletion, author) = (&case.acts[deleter], &case.acts[mover].author);
-            sides.push(Side::by(deletion.old.value().cloned(), author, deletion.id));
+            let (deletion, mover) = (&case.acts[deleter], &case.acts[mover]);
+            let mut side = Side::by(deletion.old.value().cloned(), &mover.author, deletion.id);
+            if !mover.had(&side.value) {
+                unnamed.extend(side.authors.drain(..));
+            }
+            sides.push(side);
         }
     }
+    // A mover that is not named on its lot must not seem to have chosen the deletion.
+    let absences = latest.iter().map(|&claim| without_authors(case.claims[claim].side.clone(), &unnamed));
     Ok((!sides.is_empty()).then(|| Verdict {
-        state: State::from_sides(latest.iter().map(|&claim| case.claims[claim].side.clone()).chain(sides)),
+        state: State::from_sides(absences.chain(sides)),
         writers: acts.iter().map(|&act| case.acts[act].id).collect(),
         has_nameless_side: latest.iter().any(|&claim| case.claims[claim].act.is_none()),
     }))
@@ -223,6 +235,38 @@ fn with_kept_absences(case: &Case, acts: &BTreeSet<usize>) -> BTreeSet<usize> {
         }
     }
     found
+}
+
+/// [Rule 20](crate::rules::DeletedFromAFile). The `joined` claims have added a lot to `state`, but their authors want it
+/// gone. Those among the `deciding` claims that moved the lot want it kept.
+pub fn credit_disputed_move(
+    case: &Case,
+    state: State,
+    deciding: &BTreeSet<usize>,
+    joined: &BTreeSet<usize>,
+) -> State {
+    if state.values().count() != 2 || !state.holds(&None) {
+        return state;
+    }
+    let acts = |claims: &BTreeSet<usize>| {
+        Vec::from_iter(claims.iter().filter_map(|&claim| Some(&case.acts[case.claims[claim].act?])))
+    };
+    let (disputers, mut movers) = (acts(joined), acts(deciding));
+    movers.retain(|act| act.lot.has_lineage && act.new.value().is_none());
+    let relabelled = state.sides(None).into_iter().map(|side| {
+        let (leaving, coming) =
+            if side.value.is_none() { (&movers, &disputers) } else { (&disputers, &movers) };
+        let mut side = without_authors(side, &leaving.iter().map(|act| act.author.clone()).collect());
+        let coming = coming.iter().filter(|act| side.value.is_none() || act.had(&side.value));
+        side.authors.extend(coming.map(|act| act.author.clone()).collect_vec());
+        side
+    });
+    State::from_sides(relabelled)
+}
+
+fn without_authors(mut side: Side, names: &BTreeSet<String>) -> Side {
+    side.authors.retain(|name| !names.contains(name));
+    side
 }
 
 /// Those of `claims` whose work no later one among them carries. None carries work across one of the `movers`.

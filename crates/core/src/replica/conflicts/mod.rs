@@ -1,6 +1,8 @@
 //! Working through open conflicts: reading, filtering, counting and resolving them.
 
 mod dating;
+#[cfg(test)]
+mod false_names;
 mod filter;
 mod index;
 mod one_field;

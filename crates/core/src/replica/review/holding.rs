@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use larch_history::{CommitId, HeldCommit, Inbox, Sight};
+use larch_history::{CommitId, HeldCommit, Inbox, Side, Sight};
 use larch_store::Session;
 use larch_trust::Role;
 
@@ -66,7 +66,14 @@ pub struct Reviewer<'a> {
 struct Candidates {
     ids: BTreeSet<CommitId>,
     /// Those of them that some depot has merged, in a ledger all of which could merge with them.
-    vouched: OnceCell<BTreeSet<CommitId>>,
+    vouched: OnceCell<BTreeMap<CommitId, Witness>>,
+}
+
+/// Who says that a depot has had a ledger.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Witness {
+    Van,
+    Depot,
 }
 
 /// What mainline lacks of a ledger that some depot has had.
@@ -75,6 +82,7 @@ pub(super) struct KnownLedger {
     /// Once a depot's key is revoked, a thief may have given a van its ledger. That vouches only for what a sound depot has
     /// signed as accepted.
     pub is_trusted: bool,
+    witness: Witness,
 }
 
 impl<'a> Reviewer<'a> {
@@ -162,7 +170,7 @@ impl<'a> Reviewer<'a> {
     ) -> Result<()> {
         let (evidence, policy) = (&self.evidence, &self.policy);
         let (counting, is_named) = (Counting { evidence, policy, author }, policy.members.contains(author));
-        let (heavy_dates, suspect) = (counting.heavy_dates(own)?, self.perhaps_a_thiefs(own, all)?);
+        let (heavy_dates, suspect) = (counting.heavy_dates(own)?, self.suspects(own, all)?);
         if !suspect.is_empty() {
             let limits = Limits { policy, is_named: true, merged: BTreeMap::new() };
             self.judge_run(author, &suspect, rejections, &limits, verdict)?;
@@ -197,22 +205,26 @@ impl<'a> Reviewer<'a> {
         self.judge_run(author, &run, rejections, &limits, verdict)
     }
 
-    /// The written-off commits of a revoked key that a new key has brought back, and that nobody has decided on since.
-    /// Only the operator knows whether they were written off as lost or as false.
-    fn perhaps_a_thiefs<'c>(&self, own: &[&'c HeldCommit], all: &Candidates) -> Result<Vec<&'c HeldCommit>> {
-        let (session, ledger, mut found) =
-            (self.evidence.sight.session, self.evidence.mainline.ledger, Vec::new());
+    /// The commits that wait for an operator whatever the policy is.
+    fn suspects<'c>(&self, own: &[&'c HeldCommit], all: &Candidates) -> Result<Vec<&'c HeldCommit>> {
+        let (session, mut found) = (self.evidence.sight.session, Vec::new());
         for &held in own {
-            if ledger.has_written_off(session, held.id)?
-                && self.replica.roster(session)?.is_firmly_revoked(held.commit.certificate.key())
-                && !ACCEPTED.has(session, &held.id)?
-                && !APPROVED.has(session, &held.id)?
-                && !self.is_vouched(held.id, all)?
-            {
-                found.push(held);
-            }
+            // The forger of a name could forge a ledger too.
+            let is_suspect = self.is_perhaps_a_thiefs(held, all)?
+                || names_other_members(session, held)? && self.witness(held.id, all)? != Some(Witness::Depot);
+            found.extend((is_suspect && !APPROVED.has(session, &held.id)?).then_some(held));
         }
         Ok(found)
+    }
+
+    /// Whether it is a written-off commit of a revoked key that a new key has brought back. Only the operator knows whether
+    /// it was written off as lost or as false.
+    fn is_perhaps_a_thiefs(&self, held: &HeldCommit, all: &Candidates) -> Result<bool> {
+        let (session, ledger) = (self.evidence.sight.session, self.evidence.mainline.ledger);
+        Ok(ledger.has_written_off(session, held.id)?
+            && self.replica.roster(session)?.is_firmly_revoked(held.commit.certificate.key())
+            && !ACCEPTED.has(session, &held.id)?
+            && !self.is_vouched(held.id, all)?)
     }
 
     /// Holds what any depot has signed a hold for, unless an operator here has accepted it or a depot has merged it.
@@ -274,23 +286,30 @@ impl<'a> Reviewer<'a> {
     }
 
     fn is_vouched(&self, id: CommitId, all: &Candidates) -> Result<bool> {
+        Ok(self.witness(id, all)?.is_some())
+    }
+
+    /// The best witness that some depot has merged the commit.
+    fn witness(&self, id: CommitId, all: &Candidates) -> Result<Option<Witness>> {
         if let Some(vouched) = all.vouched.get() {
-            return Ok(vouched.contains(&id));
+            return Ok(vouched.get(&id).copied());
         }
         let (session, ledger) = (self.evidence.sight.session, self.evidence.mainline.ledger);
-        let mut vouched = BTreeSet::new();
+        let mut vouched = BTreeMap::new();
         let roster = self.replica.roster(session)?;
-        for KnownLedger { commits: theirs, is_trusted } in self.read_ledgers()? {
+        for KnownLedger { commits: theirs, is_trusted, witness } in self.read_ledgers()? {
             // A commit that was written off here may be the rejection that let the rest through there.
             let others =
                 theirs.iter().filter(|it| !all.ids.contains(it)).map(|it| ledger.has_merged(session, *it));
             if !others.process_results(|mut merged| merged.contains(&false))? {
-                vouched.extend(
-                    theirs.into_iter().filter(|&id| is_trusted || SignedHold::is_accepted(&roster, id)),
-                );
+                for id in theirs.into_iter().filter(|&id| is_trusted || SignedHold::is_accepted(&roster, id))
+                {
+                    let best = vouched.entry(id).or_insert(witness);
+                    *best = witness.max(*best);
+                }
             }
         }
-        Ok(all.vouched.get_or_init(|| vouched).contains(&id))
+        Ok(all.vouched.get_or_init(|| vouched).get(&id).copied())
     }
 
     /// What mainline lacks of each ledger that some depot is known to have had.
@@ -301,21 +320,38 @@ impl<'a> Reviewer<'a> {
         let (sight, ledger) = (&self.evidence.sight, self.evidence.mainline.ledger);
         let roster = self.replica.roster(sight.session)?;
         let told = Vouched::all(sight.session, ledger, &roster)?.into_iter();
-        let mut ledgers = Vec::from_iter(told.map(|commits| KnownLedger { commits, is_trusted: true }));
+        let mut ledgers = Vec::from_iter(told.map(|commits| KnownLedger {
+            commits,
+            is_trusted: true,
+            witness: Witness::Depot,
+        }));
         let (mut compared, trusts_vans) = (BTreeSet::new(), roster.revoked_depots().is_empty());
         for id in INBOX.keys(sight.session)? {
             let held = sight.commit(id)?;
             // A footing's ledger was never any depot's.
             let counts = !self.policy.members.contains(held.author())
                 && !held.commit.rules.has::<larch_history::Footing>();
-            let is_trusted = trusts_vans || held.commit.certificate.role() == Role::Depot;
-            if counts && compared.insert((held.commit.ledger, is_trusted)) {
+            let witness =
+                if held.commit.certificate.role() == Role::Depot { Witness::Depot } else { Witness::Van };
+            let is_trusted = trusts_vans || witness == Witness::Depot;
+            if counts && compared.insert((held.commit.ledger, witness)) {
                 ledgers.push(KnownLedger {
                     commits: ledger.difference(sight.session, held.ledger)?.gained,
                     is_trusted,
+                    witness,
                 });
             }
         }
         Ok(ledgers)
     }
+}
+
+/// Whether a commit of Larch 0.1 credits a side to anybody but its signer. Merging takes its word for that, and must for ever.
+fn names_other_members(session: &Session, held: &HeldCommit) -> Result<bool> {
+    if !held.commit.is_format_1() || held.change.is_plain() {
+        return Ok(false);
+    }
+    let is_anothers =
+        |side: Side| !side.commits.is_empty() || side.authors.iter().any(|it| it != held.author());
+    held.change.updates(session).process_results(|all| all.flat_map(|it| it.new.sides(None)).any(is_anothers))
 }
