@@ -139,12 +139,8 @@ class Player:
             branch.import_file(self.folder / "rows.jsonl", overwrite=True)
         else:
             branch.save(self.stored(edits))
-        # Deleting a piece of an uncommitted split first commits the saves so far.
-        for sealed in {it.id for it in self.vans[step.who].status().inbox} - known:
-            pieces = {w.key for w in self.open[step.who] if w.split and w.value}
-            if pieces.isdisjoint(parents):
-                raise BreachError("1: a save made a commit", "", line)
-            self.note_commit(step.who, sealed)
+        if {it.id for it in self.vans[step.who].status().inbox} - known:
+            raise BreachError("1: a save made a commit", "", line)
         made = self.note_save(step, edits, now)
         self.typed.append(f"{line}    # save {made[0].save}, {'meant' if step.meant else 'a slip'}")
         self.last_save[step.who] = [] if is_split else made

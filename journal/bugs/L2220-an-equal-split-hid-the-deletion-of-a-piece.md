@@ -6,8 +6,6 @@
 
 **Cause.** That commit had no write of the piece, and the two lineages agreed.
 
-**Fix.** Deleting a child of an uncommitted change first commits that change.
+**Fix.** A commit marks each child that it both makes and deletes, which adds that absence as a side. The first fix made two commits instead, and caused [R3240](R3240-deleting-a-new-piece-cut-the-days-commit-in-two.md).
 
 **Test.** `an_equal_split_does_not_hide_the_deletion_of_a_piece`, in `crates/larchdb/tests/land/a_number_stands_for_one_lot_at_a_time.rs`.
-
-**Cost.** One lookup for each deletion, while a branch has uncommitted saves.

@@ -93,7 +93,7 @@ impl BranchHead {
         mut summary: Summary,
         writes_off: Vec<CommitId>,
         mut rules: Rules,
-        (Measured { change, counts, bulk }, marks): (Measured, Tree),
+        (Measured { change, counts, bulk }, mut marks): (Measured, Tree),
     ) -> Result<HeldCommit> {
         let (ledger, merges_fields) = (self.mainline.ledger, rules.has::<SoundRecords>());
         if !merges_fields && reopens_a_record(session, change, marks)? {
@@ -107,6 +107,7 @@ impl BranchHead {
         }
         if counts.writes_lineage {
             rules = rules.with(&Successions);
+            marks = super::superseded::mark_deleted_children(session, change, self.working, marks)?;
         }
         if merges_fields
             || counts.writes_lineage

@@ -102,7 +102,9 @@ impl Cuts {
                 let [old, new] = [writes.state_after(start)?, writes.state_after(start + count)?]
                     .map(|it| reader.shrink(it));
                 let update = (old != new).then(|| Update { key: reader.key.clone(), old, new });
-                let act = Act::new(&held, update, writes.mark.clone().filter(|_| !writes.takes_back()));
+                // The mark of a child that was made and deleted only stands for those saves.
+                let mark = writes.mark.clone().filter(|_| !writes.takes_back() && writes.old != writes.new);
+                let act = Act::new(&held, update, mark);
                 judge(reader.in_context(&held, act)?)?
             };
             parts.push(Act { spared_by, is_part: true, ..act });

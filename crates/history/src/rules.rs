@@ -162,6 +162,7 @@ impl Rule for MovedLand {
 ///
 /// - Such a write is of the whole record, and each edit that had not seen it is a side as its author wrote it.
 /// - If a write with lineage is withdrawn, each write that was made on it is a side too, against what the key has without them.
+/// - A child that one commit makes and deletes is in no change, but is marked as a join. That adds its absence as a side.
 /// - A conflict between new records stays open if a van resolves it, and an earlier release's change made one of them.
 ///
 /// Rule 16 still goes for outlines and deletions. But a withdrawal disputes only the edits that had seen its target, and
@@ -174,7 +175,8 @@ impl Rule for WholeLots {
 }
 
 /// Rule 20, for a commit in which a file's deletion meets a lot that has left its key. It can only add that lot as a side,
-/// but its author wants the other. So the two sides change authors.
+/// but its author wants the other. So it is named on the deletion. The member that moved the lot is named on the record, if
+/// that is the one which it found.
 #[derive(Serialize, Deserialize)]
 pub struct DeletedFromAFile;
 

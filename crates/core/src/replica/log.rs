@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::conflicts::Dating;
 use super::dates::arrivals::{Arrival, Order};
-use super::review::{LaterWrites, Repeated};
+use super::review::{LaterWrites, Repeated, Since};
 use super::revision::require_commit;
 use super::timeline::Timeline;
 use super::{Replica, Snapshot, current};
@@ -115,15 +115,19 @@ impl CommitView {
         let repeat = move |batch: Result<Vec<Update>>| -> Result<_> {
             let (batch, mut kept) = (batch?, Vec::new());
             let keys = batch.iter().map(|it| it.key.clone()).collect_vec();
-            let stand =
-                later.as_ref().map(|it| it.stand(&session, held, &keys)).transpose()?.unwrap_or_default();
-            for (Update { key, old, new }, is_rewritten) in
-                batch.into_iter().zip(stand.into_iter().chain(std::iter::repeat(false)))
+            let since =
+                later.as_ref().map(|it| it.since(&session, held, &keys)).transpose()?.unwrap_or_default();
+            let since = since.into_iter().chain(std::iter::repeat(Since::Nothing));
+            for (Update { key, old, new }, since, state) in
+                itertools::izip!(batch, since, shown.states(&session, &keys)?)
             {
                 if repeated.includes(&session, held, &key)? {
-                    // A join replaced nothing, and so neither may its pick. Nor may it replace a later write.
+                    // A join replaced nothing, and so neither may its pick. Nor may it replace a later write. A value that
+                    // is there already is written again only if it was withdrawn, and is no part of a split or join.
                     let is_join = !new.is_conflict()
-                        && (is_rewritten && parent_of(&key).is_none()
+                        && (parent_of(&key).is_none() && since == Since::Rewritten
+                            || state? == new
+                                && (since != Since::Withdrawn || held.changes_lot(&session, &key)?)
                             || Mark::of(&self.session, held.marks, &key)? == Some(Mark::Join));
                     kept.push(Update { key, old: if is_join { new.clone() } else { old }, new });
                 }

@@ -8,7 +8,7 @@ use super::{LandMove, LotRole};
 use crate::forks::Doubt;
 use crate::rules::{
     CurrentSides, DeletedFromAFile, EqualValues, LastingDoubts, OwnBases, SettledSides, SoundRecords,
-    TypedGeometries, UndisputedFields,
+    Successions, TypedGeometries, UndisputedFields, WholeLots,
 };
 use crate::{CommitId, HeldCommit, Mark, Side, State, Update};
 
@@ -82,6 +82,10 @@ impl Act {
     pub fn new(held: &HeldCommit, update: Option<Update>, mark: Option<Mark>) -> Act {
         let keeps_records_sound = held.commit.rules.has::<SoundRecords>();
         let has_guessed = matches!(mark, Some(Mark::Restate(_)));
+        let is_a_deleted_child = update.is_none()
+            && mark == Some(Mark::Join)
+            && held.commit.rules.has::<WholeLots>()
+            && held.commit.rules.has::<Successions>();
         // Without the rule, that mark makes no sense.
         let (mark, restated) = match mark {
             Some(Mark::Restate(_)) if !keeps_records_sound => (Some(Mark::Join), Vec::new()),
@@ -95,6 +99,9 @@ impl Act {
             mark => (mark, Vec::new()),
         };
         let mut act = Act { keeps_records_sound, restated, ..Act::draft(held.author(), update, mark) };
+        if is_a_deleted_child {
+            act.kind = Kind::Join;
+        }
         act.id = held.id;
         act.keeps_sides_current = held.commit.rules.has::<CurrentSides>();
         act.keeps_undisputed_fields = held.commit.rules.has::<UndisputedFields>();

@@ -222,9 +222,20 @@ pub(super) fn creates_a_feature(sight: &Sight, held: &HeldCommit, key: &[u8], ac
     Ok(was_absent && act.new.value().is_some_and(is_a_feature))
 }
 
+impl HeldCommit {
+    /// Whether `key` is one of lineage, or the commit changes its lineage.
+    pub fn changes_lot(&self, nodes: &dyn Nodes, key: &[u8]) -> Result<bool> {
+        Ok(parent_of(key).is_some() || changed_lineage_in(nodes, self, key)?.is_some())
+    }
+}
+
 fn changed_lineage(sight: &Sight, held: &HeldCommit, key: &[u8]) -> Result<Option<Bytes>> {
+    changed_lineage_in(sight.session, held, key)
+}
+
+fn changed_lineage_in(nodes: &dyn Nodes, held: &HeldCommit, key: &[u8]) -> Result<Option<Bytes>> {
     let Ok(lineage) = str::from_utf8(key).map(lineage_key) else { return Ok(None) };
-    Ok((held.change.touches(sight.session, std::slice::from_ref(&lineage))? == [true]).then_some(lineage))
+    Ok((held.change.touches(nodes, std::slice::from_ref(&lineage))? == [true]).then_some(lineage))
 }
 
 /// Whether one of `writers` deleted `parent` while another split or joined it, and nobody has put it back by hand.

@@ -19,7 +19,7 @@ use itertools::Itertools;
 pub use larch_formats::LINEAGE_SUFFIX;
 use larch_formats::feature::{Record, is_same_geometry};
 use larch_records::encoding::digest;
-use larch_tree::{Coverage, Nodes};
+use larch_tree::{Coverage, Nodes, Tree};
 pub use merging::{
     Risk, are_rival_creations, is_also_freed_by_a_rival, land_move, lot_role, unlisted_children,
 };
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use survey::Land;
 pub use uses::Uses;
 
-use crate::{Change, Error, Result, State};
+use crate::{Change, Error, Mark, Result, State, Update, Version};
 
 /// Every parent's record holds the whole change.
 pub const MOST_BYTES: usize = 32 << 20;
@@ -51,14 +51,34 @@ fn outline_of(value: &Option<Bytes>) -> Option<String> {
     Record::parse(value.as_ref()?)?.member("geometry").filter(|json| *json != "null").map(String::from)
 }
 
-/// Whether a change among the uncommitted `saves` has added the key. If its deletion went into the same commit, that would
-/// have no write of it, and would agree with a crew that made the same change and kept the child.
-pub fn is_a_new_child(nodes: &dyn Nodes, saves: Change, key: &[u8]) -> Result<bool> {
-    let Ok(name) = str::from_utf8(key) else { return Ok(false) };
-    Ok(saves.before != saves.after
-        && saves.before.contents.get_unloaded(nodes, key)?.is_none()
-        && saves.after.contents.get_unloaded(nodes, key)?.is_some()
-        && saves.touches(nodes, &[lineage_key(name)])? == [true])
+/// `marks`, with a join for each child that `change` both makes and deletes. The commit would otherwise have no write of that
+/// key, and would agree with a crew that made the same split and kept the child. `left` is the branch after the change.
+pub(crate) fn mark_deleted_children(
+    nodes: &dyn Nodes,
+    change: Change,
+    left: Version,
+    marks: Tree,
+) -> Result<Tree> {
+    let mut children = BTreeSet::new();
+    for update in change.updates(nodes) {
+        let Update { key, old, new } = update?;
+        let Some(name) = parent_of(&key) else { continue };
+        let found = old.values().map(|side| Lineage::read(side.as_ref())).collect_vec();
+        let fills = |side: &Option<Bytes>| {
+            let made = Lineage::read(side.as_ref());
+            made.last_filling(name).is_some_and(|id| !found.iter().flat_map(Lineage::ids).contains(id))
+        };
+        let child = Bytes::from(name.to_owned());
+        if new.values().any(fills)
+            && left.contents.get_unloaded(nodes, &child)?.is_none()
+            && change.touches(nodes, std::slice::from_ref(&child))? == [false]
+            && Mark::of(nodes, marks, &key)?.is_none_or(|it| it.targets().is_empty())
+            && Mark::of(nodes, marks, &child)?.is_none()
+        {
+            children.insert(child);
+        }
+    }
+    Mark::add(nodes, marks, children.into_iter().map(|key| (key, Mark::Join)))
 }
 
 /// Merges depend on this, so it never changes.
@@ -388,6 +408,11 @@ impl Lineage {
     /// The key's present [`Use`].
     pub fn last_id(&self) -> Option<&String> {
         self.ids().last()
+    }
+
+    /// The same, unless that change freed `key`.
+    fn last_filling(&self, key: &str) -> Option<&String> {
+        self.last_id().filter(|id| !self.changes.iter().any(|it| it.id == **id && it.after(key).is_none()))
     }
 
     /// As it was when it had only its first `count` [ids](Lineage::ids).

@@ -546,3 +546,20 @@ fn a_late_deletion_does_not_pass_for_the_choice_of_a_renumbering() {
         assert_eq!(open(main), ["7"]);
     });
 }
+
+#[test]
+fn a_split_and_the_deletion_of_its_piece_are_one_commit_and_are_reverted_together() {
+    for has_an_equal in [false, true] {
+        both_ways(|depot, main, other| {
+            has_an_equal.then(|| supersede(main, &["7"], HALVES));
+            sell(other, "9", "Thief");
+            supersede(other, &["7"], HALVES);
+            other.delete("20").unwrap();
+            let day = commit(other);
+            merge(depot, other);
+            main.revert(&day).unwrap();
+            let left = if has_an_equal { "20=0..4 21=4..8 8=8..16 9=16..24" } else { FIRST };
+            assert_eq!((&map(main)[..], record(main, "9")), (left, parcel("9", &(16..24))));
+        });
+    }
+}

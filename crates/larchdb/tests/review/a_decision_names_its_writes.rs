@@ -490,3 +490,40 @@ fn dry_runs_list_the_writes_that_go() {
     assert_eq!(listed(format!("revert {id}")), "0 a1, 1 a1, 2 a2");
     assert_eq!(listed(format!("revert {id} --deletions --key a1")), "1 a1");
 }
+
+#[test]
+fn a_pick_that_changes_nothing_is_still_a_write_that_an_older_pick_disputes() {
+    for by_field in [false, true] {
+        let (fleet, van) = strict_fleet();
+        fleet.depot.set_merges_fields(by_field).unwrap();
+        let [orchard, ocean] = [r#"{"use":"orchard"}"#, r#"{"use":"ocean"}"#];
+        let [_, there, back] = [orchard, ocean, orchard].map(|value| {
+            edit(&van, 0..1, value);
+            let id = commit(&van).short();
+            fleet.sync(&van);
+            id
+        });
+        let office = home(&fleet.depot);
+        let pick = |id: &str| {
+            office.cherry_pick(id).unwrap();
+            fleet.depot.integrate().unwrap();
+            fleet.depot.status().unwrap().mainline_commits
+        };
+        [&there, &back].into_iter().for_each(|id| drop(office.revert(id).unwrap()));
+        assert_eq!(pick(&back), pick(&back), "only the first has anything to write");
+        assert_eq!(sides(&fleet.depot, 0), [orchard]);
+        pick(&there);
+        assert_eq!(sides(&fleet.depot, 0), [ocean, orchard], "{by_field}");
+    }
+}
+
+#[test]
+fn rejecting_the_deletion_of_a_new_piece_brings_the_piece_back() {
+    let (fleet, van) = strict_fleet();
+    home(&van).supersede([key(99)], [("piece", "land")]).unwrap();
+    home(&van).save((0..50).map(|it| Edit::delete(key(it))).chain([Edit::delete("piece")])).unwrap();
+    let day = commit(&van);
+    fleet.sync(&van);
+    decide(&fleet.depot, day, saves("1"));
+    assert_eq!(states(&main_of(&fleet.depot))[&b"piece"[..]], [Some("land".into())]);
+}

@@ -10,8 +10,8 @@ use std::sync::{Arc, mpsc};
 
 use itertools::Itertools;
 use larch_history::imports::ImportedCells;
-use larch_history::superseded::{is_a_new_child, parent_of};
-use larch_history::{Change, State, Update};
+use larch_history::superseded::parent_of;
+use larch_history::{State, Update};
 use parking_lot::Mutex;
 pub use rounds::Save;
 use rounds::{Outcome, Rewriters};
@@ -122,17 +122,14 @@ fn those_that_seal(edit: &HeadEdit, saves: &[Save]) -> Result<Vec<usize>> {
     let guesses = edit.guesses()?;
     let keys = saves.iter().flat_map(|save| &save.sorted).map(|edit| Ok(edit.key.clone()));
     let must_seal = edit.must_seal_for(keys)? || edit.must_seal_for_the_date()?;
-    let (so_far, mut positions) = (Change { before: edit.head.sealed, after: edit.head.working }, Vec::new());
+    let mut positions = Vec::new();
     for (at, save) in saves.iter().enumerate() {
         let updates = save.sorted.iter().map(|it| {
             let old = edit.head.working.state(&edit.session, &it.key)?;
             Ok(Update { key: it.key.clone(), old, new: State::Settled(it.value.clone()) })
         });
         let guessed = save.sorted.iter().map(|edit| guesses.contains(&edit.key));
-        let deleted = save.sorted.iter().filter(|it| it.value.is_none());
-        let new_children = deleted.map(|it| is_a_new_child(&edit.session, so_far, &it.key));
         if must_seal
-            || new_children.process_results(|mut all| all.contains(&true))?
             || ImportedCells::are_corrected_by(&edit.session, &edit.head, updates)?
             || guessed.process_results(|mut all| all.contains(&true))?
         {

@@ -35,6 +35,14 @@ impl Effect {
     }
 }
 
+/// What a pick does with an update whose new value the key has already.
+#[derive(Clone, Copy, PartialEq)]
+enum Agreeing {
+    IsSkipped,
+    /// Unless the update only joins.
+    IsWritten,
+}
+
 impl Branch {
     /// Saves the change that `commit` made. Where a key is no longer as that commit found it, the commit's value
     /// joins the key's as one more side of a [conflict](Snapshot::conflicts). So it does where the key has been written
@@ -43,7 +51,8 @@ impl Branch {
         let commit = self.replica.show(commit)?;
         self.update_with_room(|edit| {
             edit.repeating_saves_of(commit.held()?, |edit| {
-                edit.pick(edit.land_for_pick(commit.held()?.change, commit.updates_to_repeat(edit)?))
+                let updates = edit.land_for_pick(commit.held()?.change, commit.updates_to_repeat(edit)?);
+                edit.save_picked(updates, |_, _| false, Agreeing::IsWritten)
             })
         })
     }
@@ -60,6 +69,15 @@ impl HeadEdit<'_> {
         &mut self,
         updates: impl Iterator<Item = Result<Update>>,
         was_shown: impl Fn(&Side, &State) -> bool,
+    ) -> Result<()> {
+        self.save_picked(updates, was_shown, Agreeing::IsSkipped)
+    }
+
+    fn save_picked(
+        &mut self,
+        updates: impl Iterator<Item = Result<Update>>,
+        was_shown: impl Fn(&Side, &State) -> bool,
+        agreeing: Agreeing,
     ) -> Result<()> {
         let (ours, nodes) = (self.head.working, &self.session);
         let (mut restated, bounds) = (self.restated()?, self.bounds());
@@ -78,6 +96,9 @@ impl HeadEdit<'_> {
             let written = new.values().filter(|value| !new.is_conflict() || is_added(value));
             let written = written.map(|value| sameness.as_spelt_in(&state, value)).collect_vec();
             written.iter().try_for_each(|value| restated.note(&key, value))?;
+            if agreeing == Agreeing::IsWritten && state == new && !old.is_conflict() && !new.is_conflict() {
+                return restated.note_pick(Update { key: key.clone(), old, new }).map(|()| (key, state));
+            }
             let mut replaced = state.sides(None);
             replaced
                 .retain(|it| old.holds(&it.value) && !new.holds(&it.value) && !written.contains(&it.value));

@@ -3,12 +3,12 @@
 //! - A wrong guess would lose a save of the guessed value. It is committed as a join, which changes nothing if the guess
 //!   was right and is a side if it was not.
 //! - A revert would lose a file's edit that other work has made too. It is committed with the file's old value.
+//! - So is a withdrawn value that a cherry-pick brings back, or the pick of an older commit would replace it unasked.
 
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::fit::Place;
 use larch_history::imports::ImportedCells;
-use larch_history::superseded::{is_a_new_child, lineage_key};
 use larch_history::{Change, CommitId, Guesses, Mark, Measured, State, Update, Version, may_be_object};
 use larch_records::streams::batches;
 use larch_store::Session;
@@ -19,6 +19,7 @@ use crate::replica::{HeadEdit, Policy, undo};
 
 const MESSAGE: &str = "Provisional values that were saved as they stood";
 const AGREED_MESSAGE: &str = "A file's edits that other work had made too";
+const PICKED_MESSAGE: &str = "Picked values that the branch had already";
 /// So many bytes of agreeing edits wait in memory.
 const MOST_WAITING: usize = 1 << 20;
 
@@ -60,10 +61,6 @@ pub struct Restated {
     agreed: Agreed,
     /// Whether some record has fields that its writer never saw.
     carries_fields: bool,
-    /// Those before this one.
-    saves: Change,
-    /// The keys that it deletes, and that are [new children](is_a_new_child).
-    new_children: Vec<Bytes>,
 }
 
 /// The edits that other work has made too.
@@ -73,9 +70,17 @@ struct Agreed {
     marks: Tree,
     waiting: Vec<Update>,
     weight: usize,
+    /// A file's edits merge by field, even if the fleet's do not.
+    is_from_a_file: bool,
 }
 
 impl Agreed {
+    fn push(&mut self, session: &Session, update: Update) -> Result<()> {
+        self.weight += update.weight();
+        self.waiting.push(update);
+        if self.weight > MOST_WAITING { self.store(session) } else { Ok(()) }
+    }
+
     fn store(&mut self, session: &Session) -> Result<()> {
         if !self.waiting.is_empty() {
             self.change = self.change.with(session, &self.waiting)?;
@@ -90,9 +95,6 @@ impl Agreed {
 impl Restated {
     /// Notes that the save is meant to leave `value` in `key`, alone or as a side. Keys ascend.
     pub fn note(&mut self, key: &Bytes, value: &Option<Bytes>) -> Result<()> {
-        if value.is_none() && is_a_new_child(&self.guessed.session, self.saves, key)? {
-            self.new_children.push(key.clone());
-        }
         if self.guessed.includes(key, value)? {
             let side = self
                 .guessed
@@ -126,17 +128,17 @@ impl Restated {
             && !is_in_the_saves()?
         {
             let update = Update { key: key.clone(), old: State::Settled(unedited), new: found };
-            agreed.weight += update.weight();
-            agreed.waiting.push(update);
+            agreed.is_from_a_file = true;
+            agreed.push(&guessed.session, update)?;
         }
-        if agreed.weight > MOST_WAITING { agreed.store(&guessed.session) } else { Ok(()) }
+        Ok(())
     }
-}
 
-/// Whether `save` leaves the lineage of any of `keys` alone, and so does not split or join it further.
-fn has_lineage_unchanged(session: &Session, save: Change, keys: &[Bytes]) -> Result<bool> {
-    let lineages = keys.iter().map(|key| lineage_key(&String::from_utf8_lossy(key))).sorted().collect_vec();
-    Ok(!lineages.is_empty() && save.touches(session, &lineages)?.contains(&false))
+    /// Follows [`note`](Restated::note), for a cherry-pick of a withdrawn write whose value the key has already.
+    pub fn note_pick(&mut self, update: Update) -> Result<()> {
+        let is_noted = self.found.last().is_some_and(|(last, _)| *last == update.key);
+        if is_noted { Ok(()) } else { self.agreed.push(&self.guessed.session, update) }
+    }
 }
 
 impl HeadEdit<'_> {
@@ -154,8 +156,6 @@ impl HeadEdit<'_> {
             found: Vec::new(),
             agreed: Agreed::default(),
             carries_fields: false,
-            saves: Change { before: self.head.sealed, after: self.head.working },
-            new_children: Vec::new(),
         })
     }
 
@@ -165,19 +165,12 @@ impl HeadEdit<'_> {
         mut after: Version,
         restated: Restated,
     ) -> Result<()> {
-        let Restated {
-            guessed: Guessed { session, sealed, .. },
-            found,
-            mut agreed,
-            carries_fields,
-            new_children,
-            ..
-        } = restated;
+        let Restated { guessed: Guessed { session, sealed, .. }, found, mut agreed, carries_fields } =
+            restated;
         agreed.store(&session)?;
         self.ends_by_field = carries_fields && !Policy::read(&session)?.merges_fields;
         let save = Change { before: self.head.working, after }.updates(&session);
         if self.ends_by_field
-            || has_lineage_unchanged(&session, Change { before: self.head.working, after }, &new_children)?
             || ImportedCells::are_corrected_by(&session, &self.head, save)?
             || self.must_seal_before(after)?
             || after != self.head.working && self.must_seal_for_the_date()?
@@ -237,8 +230,12 @@ impl HeadEdit<'_> {
             return Ok(None);
         }
         let joins = Measured { change: joins, counts: joins.counts(session)?, bulk: false };
-        self.commits_by_field = !agreed.marks.is_empty();
-        let message = if self.commits_by_field { AGREED_MESSAGE } else { MESSAGE };
+        self.commits_by_field = agreed.is_from_a_file;
+        let message = match agreed.marks.is_empty() {
+            true => MESSAGE,
+            false if agreed.is_from_a_file => AGREED_MESSAGE,
+            false => PICKED_MESSAGE,
+        };
         self.commit_measured(message, Vec::new(), joins, marks).map(Some)
     }
 }

@@ -68,6 +68,8 @@ impl Write {
             (Some(_), None) => Effect::Deletes,
             // Withdrawing a deletion undoes somebody's work, which a new key does not.
             (None, Some(_)) if mark.as_ref().is_none_or(|it| it.targets().is_empty()) => Effect::Adds,
+            // A child that was made and deleted takes nothing from mainline.
+            (None, None) if mark == Some(Mark::Join) => Effect::Adds,
             _ => Effect::Overwrites,
         };
         Write { key, old, new, mark, effect }

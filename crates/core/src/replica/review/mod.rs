@@ -46,7 +46,7 @@ pub use self::fresh_starts::FreshStarts;
 pub(crate) use self::holding::{Reviewer, Verdict};
 pub use self::limits::ReviewPolicy;
 pub(crate) use self::limits::{Effect, Load};
-pub(crate) use self::picking::{LaterWrites, Repeated};
+pub(crate) use self::picking::{LaterWrites, Repeated, Since};
 use self::rejecting::rejections_over;
 pub use self::rejecting::{Rejected, Rejecting};
 use self::rejections::RejectedWrites;

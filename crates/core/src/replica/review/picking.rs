@@ -112,6 +112,16 @@ pub struct LaterWrites {
     fresh: Vec<HeldCommit>,
 }
 
+/// What has become of one of a commit's keys since.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Since {
+    Nothing,
+    /// The commit's write has been withdrawn, and no other stands.
+    Withdrawn,
+    /// A write stands that the commit had not seen.
+    Rewritten,
+}
+
 impl LaterWrites {
     /// `None` if the branch does not have `held`.
     pub fn after(edit: &HeadEdit, held: &HeldCommit) -> Result<Option<LaterWrites>> {
@@ -128,8 +138,7 @@ impl LaterWrites {
         Ok(Some(LaterWrites { merged, others: Writers::direct(&sight, others)?, fresh: edit.fresh.clone() }))
     }
 
-    /// For each of `sorted_keys`, whether a write stands there that `held` had not seen.
-    pub fn stand(&self, session: &Session, held: &HeldCommit, sorted_keys: &[Bytes]) -> Result<Vec<bool>> {
+    pub fn since(&self, session: &Session, held: &HeldCommit, sorted_keys: &[Bytes]) -> Result<Vec<Since>> {
         let sight =
             Sight::new(session, &self.fresh).within(crate::replica::current(session)?.mainline.ledger);
         let merged = self.merged.as_ref().map(|it| it.writers(&sight, sorted_keys)).transpose()?;
@@ -153,7 +162,7 @@ impl LaterWrites {
                     && Purpose::of(&later.commit).rejected().is_none()
                     && later.change.touches(session, std::slice::from_ref(key))? == [false]
                 {
-                    return Ok(true);
+                    return Ok(Since::Rewritten);
                 }
                 // A commit whose saves cancelled out is not among the writers, but the mark may keep one of those.
                 for &cut in mark.targets().iter().filter(|it| **it != held.id && !mark.withdraws_all_of(**it))
@@ -164,8 +173,16 @@ impl LaterWrites {
             }
             // Alone, a put-back is the withdrawal that the pick repairs. Beside a revert it is a correction.
             let naming = marks.iter().filter(|it| it.targets().contains(&held.id));
-            let is_corrected = !naming.map(|it| matches!(it, Mark::PutBack(_))).all_equal();
-            Ok(is_corrected || unseen.into_iter().any(|id| !marks.iter().any(|it| it.withdraws_all_of(id))))
+            let is_corrected = !naming.clone().map(|it| matches!(it, Mark::PutBack(_))).all_equal();
+            if is_corrected || unseen.into_iter().any(|id| !marks.iter().any(|it| it.withdraws_all_of(id))) {
+                return Ok(Since::Rewritten);
+            }
+            let losses = naming.map(|it| held.loses_to(session, key, it));
+            Ok(if losses.process_results(|mut all| all.contains(&true))? {
+                Since::Withdrawn
+            } else {
+                Since::Nothing
+            })
         };
         itertools::izip!(sorted_keys, merged, self.others.of(&sight, sorted_keys)?).map(stands).collect()
     }
