@@ -3,7 +3,7 @@
 //! Such a depot has its indexes whole, so it knows just which old commits any work needs. One rule then keeps all its
 //! answers right: reading a commit that is in arrears fails, in [`COMMITS`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use larch_store::{Batch, Session};
@@ -98,5 +98,14 @@ impl Arrears {
             awaited.extend((!COMMITS.has(session, &needed)?).then_some((id, needed)));
         }
         Ok(awaited)
+    }
+
+    /// Those of them that `ledger` has written off.
+    pub fn left_out(session: &Session, ledger: Ledger) -> Result<BTreeSet<CommitId>> {
+        let mut left_out = BTreeSet::new();
+        for id in Arrears::awaited(session)?.into_keys() {
+            left_out.extend(ledger.has_written_off(session, id)?.then_some(id));
+        }
+        Ok(left_out)
     }
 }

@@ -505,7 +505,7 @@ impl<'a> HeadEdit<'a> {
             return Ok(());
         }
         self.seal_to_join(mainline)?;
-        if let Some(id) = self.own_commit_written_off_by(mainline)? {
+        if let Some(id) = self.own_commit_written_off_by(mainline, &BTreeSet::new())? {
             tag_before_write_off(&mut self.batch, id, &self.head);
         }
         let all_tips = [tips, &self.commits_behind_write_offs(mainline)?].concat();
@@ -521,7 +521,17 @@ impl<'a> HeadEdit<'a> {
     /// [`join`](HeadEdit::join), for a default branch that keeps up with mainline unasked. It waits if that would
     /// hide a commit of its own, which mainline will take as soon as it arrives.
     pub fn follow(&mut self, mainline: Mainline, tips: &[CommitId]) -> Result<()> {
-        if self.own_commit_written_off_by(mainline)?.is_some() {
+        self.follow_without(&BTreeSet::new(), mainline, tips)
+    }
+
+    /// The same, if a depot has the commits `left_out` and cannot merge them. The branch does not wait for those.
+    pub fn follow_without(
+        &mut self,
+        left_out: &BTreeSet<CommitId>,
+        mainline: Mainline,
+        tips: &[CommitId],
+    ) -> Result<()> {
+        if self.own_commit_written_off_by(mainline, left_out)?.is_some() {
             return Ok(());
         }
         match self.join(mainline, tips) {
@@ -533,7 +543,8 @@ impl<'a> HeadEdit<'a> {
 
     /// A command that needs `mainline` is refused for as long as [`follow`](HeadEdit::follow) would wait.
     pub(super) fn require_own_work_on(&self, mainline: Mainline) -> Result<()> {
-        self.own_commit_written_off_by(mainline)?.map_or(Ok(()), |id| Err(Error::WrittenOff(id)))
+        let awaited = self.own_commit_written_off_by(mainline, &BTreeSet::new())?;
+        awaited.map_or(Ok(()), |id| Err(Error::WrittenOff(id)))
     }
 
     /// The pending commits that the branch would reach only by way of one that `mainline` has written off.
@@ -558,13 +569,17 @@ impl<'a> HeadEdit<'a> {
     }
 
     /// One that the branch has, pending or merged, and that is on its way to a depot, perhaps for the second time.
-    fn own_commit_written_off_by(&self, mainline: Mainline) -> Result<Option<CommitId>> {
+    fn own_commit_written_off_by(
+        &self,
+        mainline: Mainline,
+        except: &BTreeSet<CommitId>,
+    ) -> Result<Option<CommitId>> {
         if mainline == self.head.mainline {
             return Ok(None);
         }
         let session = &self.session;
         let once_merged = self.head.mainline.ledger.difference(session, mainline.ledger)?.written_off;
-        for id in self.pending()?.into_iter().chain(once_merged) {
+        for id in self.pending()?.into_iter().chain(once_merged).filter(|id| !except.contains(id)) {
             if mainline.ledger.has_written_off(session, id)? && self.is_own_and_unsent(id)? {
                 return Ok(Some(id));
             }

@@ -156,7 +156,7 @@ impl Replica {
         let is_stranded = self.take_outlook(&header, &maker)?;
         if !self.duties().merges {
             let turn = self.lock(Lock::Branch(self.default_branch()))?;
-            exchange.update_default_branch(&turn, may_seal)?;
+            exchange.update_default_branch(&turn, may_seal, &Default::default())?;
             if is_stranded {
                 exchange.commit_on_mainline(&turn)?;
             }

@@ -420,7 +420,7 @@ fn install(device: &Replica, arrival: SliceArrival) -> Result<()> {
 /// Brings the crew's branch to the device's slice.
 fn follow(device: &Replica) -> Result<()> {
     let turn = device.lock(Lock::Branch(device.default_branch()))?;
-    Exchange::open_briefly(device)?.update_default_branch(&turn, true)
+    Exchange::open_briefly(device)?.update_default_branch(&turn, true, &Default::default())
 }
 
 fn header_of(

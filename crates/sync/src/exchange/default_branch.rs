@@ -1,5 +1,7 @@
 //! Merging what has arrived into the default branch: mainline, and a restored van's own later commits.
 
+use std::collections::BTreeSet;
+
 use larch_core::replica::commits::Commits;
 use larch_core::replica::copies::life;
 use larch_core::replica::{HeadEdit, Locked, base_for, current, held};
@@ -14,7 +16,13 @@ const REPORT: &str = "Report a mainline that no depot in reach has";
 
 impl Exchange {
     /// Brings the branch up to date, under its lock. Without `may_seal`, mainline goes beneath any saves, or waits.
-    pub fn update_default_branch(&self, turn: &Locked, may_seal: bool) -> Result<()> {
+    /// It goes on without the commits that a depot has `left_out`.
+    pub fn update_default_branch(
+        &self,
+        turn: &Locked,
+        may_seal: bool,
+        left_out: &BTreeSet<CommitId>,
+    ) -> Result<()> {
         let replica = &self.replica;
         replica.notice_copy()?;
         let mut edit = HeadEdit::adopting_under(turn, replica, replica.default_branch())?;
@@ -31,7 +39,7 @@ impl Exchange {
             return edit.finish().map(drop);
         }
         edit.seal_to_send()?;
-        edit.follow(mainline, &tips)?;
+        edit.follow_without(left_out, mainline, &tips)?;
         if tips.iter().any(|tip| edit.head.tips.contains(tip)) {
             edit.stop_undo()?;
         }

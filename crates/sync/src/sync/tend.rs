@@ -103,7 +103,8 @@ impl Tending {
 impl Node {
     /// A server seals saves on a full disk too, so that they can be sent. A one-off sync has its own way to do that.
     pub(super) fn update_branch_under(&self, turn: &Locked, may_seal: bool) -> Result<()> {
-        match self.update_default_branch(turn, may_seal) {
+        let left_out = self.depots().iter().flat_map(|depot| depot.state().left_out.clone()).collect();
+        match self.update_default_branch(turn, may_seal, &left_out) {
             Err(error) if error.is_full_disk() && may_seal && !self.is_brief && self.view().has_saves() => {
                 self.replica.seal_on_full_disk(turn)
             }

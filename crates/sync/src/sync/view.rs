@@ -65,6 +65,8 @@ pub struct View {
     /// Whether a new depot has yet to take some commits of its mainline, and those of them that its inbox waits for.
     pub lacks_history: bool,
     pub awaited_history: BTreeSet<CommitId>,
+    /// The commits that wait for those, and that an operator has written off.
+    pub left_out: BTreeSet<CommitId>,
     pub history_to_come: Option<crate::HistoryToCome>,
     pub has_known_damage: bool,
     pub mirrored: Option<Mirrored>,
@@ -173,6 +175,7 @@ impl View {
             lacks_history: replica.lacks_history(&session)?,
             history_to_come: crate::HistoryToCome::read(&session)?,
             awaited_history: larch_history::Arrears::awaited(&session)?.into_values().collect(),
+            left_out: larch_history::Arrears::left_out(&session, newest.mainline.ledger)?,
             has_known_damage: crate::tables::KNOWN_DAMAGE.has(&session, &())?,
             mirrored: Mirrored::read(&session, &roster)?,
             senders: Underway::senders(&session)?,

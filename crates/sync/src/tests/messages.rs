@@ -93,6 +93,7 @@ pub fn samples(Thawed { depot, van, .. }: &Thawed, blocks: Vec<Bytes>) -> Vec<(&
         sought: Some([id].into()),
         is_behind: Some(true),
         lacks_history: None,
+        left_out: None,
         fitness: None,
         ticked_to: None,
         is_busy: false,

@@ -138,7 +138,7 @@ fn news() -> News {
     filled!(News {
         facts, head, has_parcel, offers, taken, distance, sought, is_behind, lacks_history, coming, your_head, addresses,
         mirrored_word, keepsake, is_busy, cannot_store, vouchers, is_resting, has_slice_news, holds, fresh_starts,
-        sought_hops, head_age, heir_lapses, large_offers, fitness, ticked_to, has_more_offers;
+        sought_hops, head_age, heir_lapses, large_offers, fitness, ticked_to, has_more_offers, left_out;
         intents: vec![intent], bearing: Some(filled!(Bearing { lead, ends, wanted_end, intended }))
     })
 }

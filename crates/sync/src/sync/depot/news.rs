@@ -36,6 +36,10 @@ impl Depot {
 
     pub(in crate::sync) fn tell_van(&self, telling: &mut Telling) {
         self.tell_of_history(telling);
+        if telling.told.left_out != telling.view.left_out {
+            telling.told.left_out.clone_from(&telling.view.left_out);
+            telling.news.left_out = Some(telling.view.left_out.clone());
+        }
         self.tell_addresses(telling, self.depot_addresses.lock().clone());
         // Only a few are told, so the commits that the van has offered come first.
         let holds = telling.view.holds.values();
@@ -62,6 +66,7 @@ impl Depot {
                     view.holds.clone(),
                     is_behind,
                     view.lacks_history,
+                    view.left_out.clone(),
                     self.search.lock().clone(),
                 );
                 let is_stale = last.as_mut().is_some_and(|(roster, old)| {

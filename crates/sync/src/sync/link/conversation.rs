@@ -185,6 +185,7 @@ impl Node {
             sought,
             is_behind: _,
             lacks_history,
+            left_out,
             fitness: _,
             ticked_to: _,
             is_busy: _,
@@ -204,6 +205,9 @@ impl Node {
         // Before its head, so that no mainline of its counts as a copy.
         if let Some(lacks) = lacks_history {
             self.update_peer(peer, |state| state.lacks_history = lacks);
+        }
+        if let Some(left_out) = left_out {
+            self.update_peer(peer, |state| state.left_out = left_out);
         }
         // If that is forgotten, the van is many steps behind, and will soon tell of another.
         let head = head.or_else(|| peer.told.lock().head_named(your_head?));

@@ -148,6 +148,8 @@ tagged! {
         11 => is_behind: Option<bool>,
         /// Between depots: whether the sender has yet to take some commits of its mainline.
         360 => lacks_history: Option<bool>,
+        /// From a depot to a van: the commits that it has written off because they wait for history.
+        180 => left_out: Option<BTreeSet<CommitId>>,
         /// From one depot to another: steps that the sender has begun.
         12 => intents: Vec<Intent>,
         /// From one depot to another.

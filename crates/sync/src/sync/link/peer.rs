@@ -110,6 +110,8 @@ pub struct PeerState {
     pub newcomers: Vec<larch_trust::Fact>,
     /// Whether it is a depot that has yet to take some commits of its mainline, and so is no copy of them.
     pub lacks_history: bool,
+    /// The commits that such a depot has written off because they wait for history.
+    pub left_out: BTreeSet<CommitId>,
     pub conduct: Conduct,
     pub slowness: crate::sync::commits::decoded::Slowness,
     pub steps: TheirSteps,
@@ -154,6 +156,7 @@ pub struct Told {
     pub addresses: crate::sync::link::addresses::Addresses,
     pub is_behind: bool,
     pub lacks_history: bool,
+    pub left_out: BTreeSet<CommitId>,
     pub fitness: crate::sync::waiting::fitness::Fitness,
     pub is_resting: bool,
     pub ticked_to: u64,

@@ -261,6 +261,41 @@ fn review_does_not_wait_for_a_crews_old_commits_because_of_an_unrelated_revert()
 }
 
 #[test]
+fn a_van_goes_on_without_its_commit_that_is_written_off_for_want_of_history() {
+    for merges_fields in [false, true] {
+        let (source, _, new) = fleet(&MemoryDisk::new());
+        new.set_merges_fields(merges_fields).unwrap();
+        let van = join(&new, "crew-1", Role::Van);
+        let shown = |key: &str| text(&home(&van).snapshot().unwrap(), key);
+        commit_edit(&home(&van), Edit::put(FLAG, "busy"));
+        let edits = [Edit::put(FLAG, "idle"), Edit::put("survey", "done")];
+        home(&van).save(edits).unwrap();
+        let stuck = home(&van).commit("").unwrap().unwrap();
+        assert_eq!(sync(&van, &new).unwrap().commits_stuck, 1);
+        assert_eq!(shown("survey").unwrap(), "done");
+
+        new.write_off(&[stuck]).unwrap();
+        commit_edit(&home(&new), Edit::put("news", "from the office"));
+        let tags = sync(&van, &new).unwrap().write_off_tags;
+        assert_eq!((shown("news").as_deref(), shown("survey")), (Some("from the office"), None));
+        assert_eq!(text(&van.snapshot(&tags[0]).unwrap(), "survey").unwrap(), "done");
+
+        let old_record = format!("{MISTAKE}/1");
+        assert!(shown(&old_record).is_some());
+        home(&van).put(&old_record, "corrected").unwrap();
+        sync(&van, &new).unwrap();
+        assert_eq!(text(&main_of(&new), &old_record).unwrap(), "corrected");
+
+        for _ in 0..2 {
+            sync(&new, &source).unwrap();
+        }
+        assert_eq!(sync(&van, &new).unwrap().commits_stuck, 0);
+        assert_eq!(["survey", &old_record].map(|key| shown(key).unwrap()), ["done", "corrected"]);
+        assert_eq!(main_of(&new).origin().mainline, source.integrate().unwrap().main.origin().mainline);
+    }
+}
+
+#[test]
 fn writing_off_a_commit_that_waits_for_history_frees_the_work_after_it() {
     let (source, _, new) = fleet(&MemoryDisk::new());
     let van = join(&new, "crew-1", Role::Van);
