@@ -18,6 +18,7 @@ Seven bugs had that cause, from [F2058](bugs/F2058-a-checked-in-split-took-half-
 | Another outline or lineage | Its whole record, as a side |
 | Other work on other fields | The merged record, in a commit that merges by field |
 | The same edit | A commit whose old value is the file's, unless a copy of the file or the branch's own saves brought it |
+| A conflict that has the same edit as a side | A join of that side |
 | A key that its lot has left, if it is a deletion | The old lot, as a side against its absence |
 
 A corrected outline in the file still merges with another crew's edit of a field, which the reference has always promised. A commit would conflict.

@@ -49,6 +49,11 @@ impl ExportId {
         self.turn == self.turn_of_a_box()
     }
 
+    /// Whether another replica's export of the same data may have this id too.
+    pub fn may_be_shared(&self) -> bool {
+        self.format == Format::JsonLines && (self.turn == [0; 2] || self.is_of_a_box())
+    }
+
     /// The id that is displayed so.
     pub fn parse(text: &str) -> Option<ExportId> {
         Some(Stamp::parse(&[text.as_bytes(), &[DIGITS[0]; 16]].concat())?.export)

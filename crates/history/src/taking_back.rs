@@ -229,7 +229,7 @@ impl<'a> Draft<'a> {
             acts.push(reader.act(target)?);
             // Saves that cancelled out are in no act.
             if let Some(writes) = held.writes_to(nodes, &key)?.filter(|it| it.is_idle()) {
-                replaced.push(reader.shrink(writes.state_after(1)?));
+                replaced.extend([writes.state_after(1)?, writes.old].map(|state| reader.shrink(state)));
             }
         }
         let now = [self.head.mainline.version.state(nodes, &key)?, shown].map(|state| reader.shrink(state));

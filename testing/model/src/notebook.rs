@@ -81,8 +81,7 @@ pub struct File {
     /// As it was exported, or last imported.
     pub saved: Rows,
     pub rows: Rows,
-    /// As it was exported, and as each import found it.
-    pub earlier: Vec<Rows>,
+    pub exported: Rows,
 }
 
 /// What a save did to one key.
@@ -188,7 +187,6 @@ impl Notebook {
             (self.moves.pop(), &mut self.file)
         {
             file.saved = rows;
-            file.earlier.pop();
         }
     }
 

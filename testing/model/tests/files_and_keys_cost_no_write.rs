@@ -29,6 +29,31 @@ fn an_edit_that_the_branch_had_already_counts_as_saved() {
 }
 
 #[test]
+fn an_import_of_another_replicas_equal_dump_does_not_stand_for_this_ones_edit() {
+    ends("k=-", "d1 export; d1 reimport k B; v1 export; d1 set k -; v1 sync d1; v1 reimport k -");
+    ends("k=B", "v2 export; v1 export; v1 reimport k D; v1 sync d1; d1 set k B; v2 sync d1; v2 reimport k B");
+}
+
+#[test]
+fn an_agreeing_edit_writes_only_what_has_changed_since_the_last_import() {
+    let imported = "fields; v2 export; v2 reimport k B..; v2 sync d1; v1 set k .y.; v1 sync d1; v2 load d1";
+    ends("k=Ayp", &format!("{imported}; v2 reimport k .y.; v1 set k A.."));
+}
+
+#[test]
+fn it_replaces_the_cell_of_that_import_too() {
+    for start in ["fields", "records"] {
+        let slipped =
+            format!("{start}; v1 tabulate; v1 reimport k B..; v1 sync d1; d1 set k C..; v1 sync d1");
+        ends("k=Cxp", &format!("{slipped}; v1 reimport k C..; v1 sync d1; d1 revert 1"));
+    }
+    ends(
+        "k=Cxp",
+        "fields; v1 tabulate; v1 reimport k B..; v1 set k C..; v1 commit; v1 reimport k C..; v1 revert 1",
+    );
+}
+
+#[test]
 fn an_older_export_of_the_same_name_does_not_take_the_files_place() {
     let corrected = "v1 export; v1 set k C; v1 export; v1 reimport k B; v1 set k A";
     ends("k=A|D", &format!("{corrected}; v1 reimport k D"));

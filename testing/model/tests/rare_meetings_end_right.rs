@@ -509,3 +509,29 @@ fn a_van_can_save_a_key_again_after_reverting_saves_that_cancelled_out() {
     let cancelled = "v1 set k B; v1 save C A; v1 sync d1; v1 revert 0";
     ends("k=A", &format!("{cancelled}; v1 set k A"));
 }
+
+#[test]
+fn so_can_one_whose_key_another_crew_has_given_the_value_between() {
+    ends(
+        "k=C",
+        "v3 set j C; v3 set k C; v3 set k A; v1 set k C; v1 sync d2; v3 sync d2; v3 revert 0; v3 set k C",
+    );
+}
+
+/// The revert marks the key, which makes it provisional. So the last save is a write, and no put-back.
+#[test]
+#[should_panic(expected = "FalseConflict")]
+fn saves_that_cancel_out_after_a_revert_of_others_that_did_make_no_conflict() {
+    ends(
+        "j=B",
+        "v1 set j A; v1 sync d1; v1 set j B; v1 set k D; v1 set j A; v1 sync d1; v1 revert 0; v1 set j C; v1 set j A; d1 set j B",
+    );
+}
+
+/// The row was declined, but it has a receipt. So the last save counts as the correction of an import.
+#[test]
+#[should_panic(expected = "FalseConflict")]
+fn nor_do_they_after_an_import_that_left_their_key_as_it_was() {
+    let declined = "v2 export; d1 tabulate; d1 reimport j C; v2 sync d1; v2 reimport k A; d1 reimport j A";
+    ends("j=B", &format!("{declined}; v1 sync d1; v2 get d1; v2 set j C; v2 set j A; v1 set j B"));
+}

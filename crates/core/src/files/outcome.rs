@@ -454,7 +454,8 @@ impl Judge<'_> {
                 &mut earlier,
             );
         }
-        if is_new_edit && !origin.receipts.was_undone(self.session, key)? {
+        let seconds_a_side = state.holds(&edited) && !was_imported_elsewhere;
+        if is_new_edit && !seconds_a_side && !origin.receipts.was_undone(self.session, key)? {
             outcome.needs_past = self.if_stale != IfStale::Overwrite;
             if let Some((past, writers)) = history {
                 for write in past.writes(self.session, key, writers) {
@@ -488,7 +489,9 @@ impl Judge<'_> {
             Doubt::ImportedBefore
         });
         // A write that only looks like this edit is no reason to leave it out, since that write may yet be reverted.
-        let may_be_repeat = !received.is_empty() || was_imported_elsewhere;
+        // Nor is another replica's import, if that may be of its own export of the same data.
+        let may_repeat_another = was_imported_elsewhere && !(origin.is_own && id.may_be_shared());
+        let may_be_repeat = !received.is_empty() || may_repeat_another;
         let meet = |base: &Option<Bytes>, edited: &Option<Bytes>| {
             let (base, edited, is_whole) = (base.as_ref(), edited.as_ref(), self.overlay.is_none());
             FileEdit { base, edited, is_whole, may_be_repeat }.meet(state, || self.changes_of(key, origin))
@@ -496,11 +499,11 @@ impl Judge<'_> {
         let Meeting { mut value, clashes, effect } = meet(&sifted.base, &sifted.edited)?;
         outcome.effect = Some(effect).filter(|it| !matches!(it, Effect::Replaces));
         // An earlier import of the row did not bring the values that the crew has typed since.
-        if may_be_repeat
-            && !(was_imported_elsewhere || clashes || state.is_conflict())
-            && let Some(unedited) = edits.without_agreed(current, &received)
-        {
-            outcome.effect = Some(Effect::EditsFields { unedited });
+        if may_be_repeat && !(may_repeat_another || clashes || state.is_conflict()) {
+            let former = self.former_values(key, history)?;
+            if let Some(unedited) = edits.without_agreed(current, &received, &former) {
+                (outcome.effect, outcome.needs_past) = (Some(Effect::EditsFields { unedited }), true);
+            }
         }
         outcome.disputes_a_move = clashes && sifted.edited.is_none() && value.is_some();
         let mut writes = value.as_ref() != current;
@@ -519,6 +522,7 @@ impl Judge<'_> {
         }
         outcome.is_stale =
             !outcome.disputes_a_move && if writes { value.as_ref() } else { current } != edited.as_ref();
+        let own_side = (state.is_conflict() && outcome.joins && state.holds(&value)).then(|| value.clone());
         outcome.write = writes.then_some(value);
         outcome.changes = (writes && outcome.joins).then(|| self.changes_of(key, origin)).transpose()?;
         outcome.made_from = (writes && !state.is_conflict() && clashes).then(|| base.clone());
@@ -533,11 +537,28 @@ impl Judge<'_> {
                 }
             }
         }
+        // The side that an edit equals may yet be taken back.
+        let is_own_edit = match sifted.is_doubtful {
+            true => self.if_stale == IfStale::KeepMine,
+            false => edited != base && sifted.receipt != received && !may_repeat_another,
+        };
+        if own_side.is_some() && is_own_edit && !outcome.restates {
+            (outcome.write, outcome.restates) = (own_side, true);
+        }
         if outcome.write.is_none() && outcome.effect.is_some() {
             outcome.write = Some(current.cloned());
             outcome.agrees = true;
         }
         Ok(())
+    }
+
+    fn former_values(&self, key: &Bytes, history: History) -> Result<Vec<Bytes>> {
+        let writes = history.iter().flat_map(|(past, writers)| past.writes(self.session, key, writers));
+        writes
+            .flatten_ok()
+            .map_ok(|state| state.values().flatten().cloned().collect_vec())
+            .flatten_ok()
+            .collect()
     }
 
     fn changes_of(&self, key: &[u8], origin: &Origin) -> Result<Changes> {

@@ -1,11 +1,12 @@
 //! A file's edit ends the same way, whether other work reaches the van before the file is saved or after.
 #![allow(clippy::unwrap_used)]
 
+use std::cell::OnceCell;
 use std::fs::File;
 
 use itertools::Itertools;
-use larchdb::files::{Extent, IfStale, ImportOptions};
-use larchdb::{Branch, Edit, LINEAGE_SUFFIX, Replica, State};
+use larchdb::files::{self, ExportOptions, Extent, Format, IfStale, ImportOptions};
+use larchdb::{Branch, Edit, KeyRange, LINEAGE_SUFFIX, Replica, State};
 
 use crate::files::a_file_replaces_only_what_its_writer_saw::{export, fleet_with, read};
 use crate::files::a_working_copy_saves_just_its_edits::{Work, cells, copy, lot, six_lots};
@@ -44,12 +45,22 @@ fn race(
     own: Own,
     other: impl Fn(&Branch),
 ) -> (Fleet, Replica) {
+    race_fleet(way, has_outlines, syncs_first, own, |fleet| other(&home(&fleet.depot)))
+}
+
+fn race_fleet(
+    way: Way,
+    has_outlines: bool,
+    syncs_first: bool,
+    own: Own,
+    other: impl Fn(&Fleet),
+) -> (Fleet, Replica) {
     let fleet = Fleet::with_keys(0).without_review();
     let lots = ["a", "b", "c", "d"].into_iter().zip(1..);
     home(&fleet.depot).save(lots.map(|(key, x)| Edit::put(key, lot_at(key, x, has_outlines)))).unwrap();
     let van = fleet.van("van-1");
     let (work, exported) = (Work::of(&van, &Extent::default()), export(&van, None));
-    other(&home(&fleet.depot));
+    other(&fleet);
     syncs_first.then(|| fleet.sync(&van));
     if way == Way::Checkin {
         match own {
@@ -173,7 +184,8 @@ fn an_edit_that_agreed_with_a_slip_outlasts_its_revert() {
 
 #[test]
 fn so_does_one_in_a_file_that_has_been_imported_before() {
-    for earlier in [&[("Ines", "Omar")][..], &[("wood", "pond")], &[("wood", "pond"), ("wood", "shop")]] {
+    let [pond, shop, farm] = ["pond", "shop", "farm"].map(|usage| ("wood", usage));
+    for earlier in [&[("Ines", "Omar")][..], &[pond], &[pond, shop], &[farm, shop]] {
         let fleet = Fleet::with_keys(0).without_review();
         home(&fleet.depot)
             .save(["a", "b", "c", "d"].map(|it| Edit::put(it, lot(it, "Ines", "wood"))))
@@ -199,6 +211,69 @@ fn so_does_one_in_a_file_that_has_been_imported_before() {
         fleet.sync(&van);
         assert!(state_of_a(&fleet).holds(&Some(lot("a", owner, "farm").into())), "{earlier:?}");
     }
+}
+
+#[test]
+fn so_does_one_in_a_dump_that_another_van_has_made_and_imported_too() {
+    let fleet = Fleet::with_keys(0).without_review();
+    home(&fleet.depot).put("a", "wood").unwrap();
+    let vans = ["van-1", "van-2"].map(|name| fleet.van(name));
+    let dumps = vans.each_ref().map(|van| {
+        let options = ExportOptions { format: Format::JsonLines, range: KeyRange::ALL, name: None };
+        let mut dump = Vec::new();
+        van.export("main", &options, &mut dump, drop).unwrap();
+        String::from_utf8(dump).unwrap().replace("wood", "farm")
+    });
+    assert_eq!(dumps[0], dumps[1]);
+    let commits = [0, 1].map(|at| {
+        fleet.sync(&vans[at]);
+        let file = files::read(dumps[at].as_bytes(), &Default::default(), vans[at].dir()).unwrap();
+        home(&vans[at]).import_file(file, false, || Ok(())).unwrap();
+        let commit = home(&vans[at]).commit("").unwrap();
+        fleet.sync(&vans[at]);
+        commit
+    });
+    home(&fleet.depot).revert(&commits[0].unwrap().short()).unwrap();
+    assert_eq!(state_of_a(&fleet), State::Settled(Some("farm".into())));
+}
+
+#[test]
+fn so_does_one_that_equals_a_side_of_a_conflict() {
+    for (way, own) in
+        itertools::iproduct!([Way::Checkin, Way::Import], [Own::Deletes, Own::Sets("use", "farm")])
+    {
+        let edited =
+            matches!(own, Own::Sets(..)).then(|| lot_at("a", 1, true).replace("wood", "farm").into());
+        let slip = OnceCell::new();
+        let (fleet, _van) = race_fleet(way, true, true, own, |fleet| {
+            let rival = fleet.van("van-2");
+            home(&rival).put("a", lot_at("a", 1, true).replace("wood", "pond")).unwrap();
+            slip.set(commit_edit(&home(&fleet.depot), Edit { key: "a".into(), value: edited.clone() }))
+                .unwrap();
+            fleet.sync(&rival);
+        });
+        assert_eq!(state_of_a(&fleet).values().count(), 2);
+        home(&fleet.depot).revert(&slip.get().unwrap().short()).unwrap();
+        assert!(state_of_a(&fleet).holds(&edited), "{way:?} {own:?}");
+    }
+}
+
+#[test]
+fn a_copy_whose_cell_was_declined_does_not_make_the_first_file_write_again() {
+    let fleet = fleet_with(["a", "b"]);
+    let (main, exported) = (home(&fleet.depot), export(&fleet.depot, None));
+    let import = |rows: &str| {
+        let options = ImportOptions { if_stale: IfStale::Merge, ..ImportOptions::default() };
+        main.import_with(read(&fleet.depot, rows, "lot"), &options, || Ok(())).unwrap();
+        main.commit("").unwrap()
+    };
+    main.commit("").unwrap();
+    let edited = exported.replacen("Ines", "Typo", 1);
+    let first = import(&edited).unwrap();
+    import(&exported);
+    import(&edited);
+    main.revert(&first.short()).unwrap();
+    assert_eq!(state_of_a(&fleet), State::Settled(Some(lot("a", "Ines", "wood").into())));
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn export_as(scene: &mut Scene, wants_table: bool) -> Checked<bool> {
         is_table,
         stamps,
         saved: rows.clone(),
-        earlier: vec![rows.clone()],
+        exported: rows.clone(),
         rows,
     });
     Ok(true)
@@ -146,7 +146,10 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     let mut repeated = note_restated(scene, &imported.saved, meant)?;
     // A row with no stamp that equals its record is a save of that value, and so no write.
     let is_surely_new = |key: &str| {
-        Ok(file.stamps.contains_key(key) && !doubted.contains(&key) && !earlier.is_provisional(key)?)
+        Ok(has_stamps
+            && file.stamps.contains_key(key)
+            && !doubted.contains(&key)
+            && !earlier.is_provisional(key)?)
     };
     note_overtaken(scene, &imported.saved, &file, [&before, &after], is_surely_new)?;
     repeated.retain(|(key, value)| {
@@ -158,7 +161,6 @@ pub fn reimport(scene: &mut Scene) -> Checked<bool> {
     }
     let notebook = scene.notebook();
     let has_sealed = imported.saved.origin().commits != notebook.origin.commits;
-    file.earlier.push(file.rows.clone());
     notebook.file = Some(File { saved: file.rows.clone(), ..file.clone() });
     match &deeds[..] {
         [] if file.saved == file.rows && !has_sealed => {}
@@ -184,22 +186,18 @@ fn note_overtaken(
     let is_overtaken =
         |key: &str| file.rows[key] != file.saved[key] && before[key] != file.saved[key].clone().into();
     let is_merged = |key: &str| is_overtaken(key) && !before[key].is_conflict() && !after[key].is_conflict();
-    // A value that the file has had before may be an old copy's, and so no edit.
+    // A cell that is back as it was exported has the very bytes of a copy that nobody edited, and so is no edit.
     let unedited = |key: &str| -> Sides {
-        let (shown, row, exported) = (before[key].last(), &file.rows[key], &file.earlier[0][key]);
+        let (shown, row) = (before[key].last(), &file.rows[key]);
+        let (saved, exported) = (&file.saved[key], &file.exported[key]);
         let (Value::Record(stored), Value::Record(new), Value::Record(old), true) =
-            (shown, row, exported, file.is_table)
+            (shown, row, saved, file.is_table)
         else {
-            let is_new = shown == row && file.earlier.iter().all(|it| it[key] != *row);
-            return if is_new { exported } else { shown }.clone().into();
+            return if shown == row && row != exported { saved } else { shown }.clone().into();
         };
         let letter = |at| {
             let has_it = |value: &Value| matches!(value, Value::Record(it) if it[cell(at)] == new[cell(at)]);
-            if has_it(shown) && !file.earlier.iter().any(|it| has_it(&it[key])) {
-                old[at]
-            } else {
-                stored[at]
-            }
+            if has_it(shown) && !has_it(exported) { old[at] } else { stored[at] }
         };
         Value::Record(std::array::from_fn(letter)).into()
     };

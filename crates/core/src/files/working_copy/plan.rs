@@ -212,8 +212,9 @@ impl<'a> Plan<'a> {
             Ok(Changes { shown: edit.lineage.clone(), now: changes_of(saved, &edit.key)?, are_disputed })
         };
         let Meeting { value, clashes, effect } = own.meet(&state, changes)?;
-        // A value that the branch shows may be only a guess, so it is saved even so.
+        // A value that the branch shows may be only a guess, or a side that will be taken back, so it is saved even so.
         if state.holds(&value)
+            && (own.may_be_repeat || !state.is_conflict())
             && matches!(effect, Effect::Replaces)
             && !self.report.saved.must_restate(&key)?
         {

@@ -15,7 +15,7 @@ use crate::replica::{Branch, HeadEdit, Policy, Snapshot};
 /// What a write does to the values that its key has.
 pub enum Effect {
     Replaces,
-    /// It joins them, unless it is among them. One that opens a conflict may give the value that it was made from,
+    /// It joins them, or seconds the side that it equals. One that opens a conflict may give the value that it was made from,
     /// which is then the base. Joining that very value to an absent key means that it should go.
     Joins(Option<Option<Bytes>>),
     /// The same, for one that was made on another lot than the key now stands for.
@@ -142,6 +142,9 @@ impl HeadEdit<'_> {
                 let found = before.state(nodes, &key)?;
                 let (value, base) = (sameness.as_spelt_in(&found, &value), made_from.or(found.base()));
                 restated.note(&key, &value)?;
+                if found.is_conflict() && found.holds(&value) {
+                    restated.note_side(&key, &value)?;
+                }
                 let disputes_a_move = found == State::Settled(None) && base.as_ref() == Some(&value);
                 let sides = [Some(value.clone()), disputes_a_move.then_some(None)].into_iter().flatten();
                 late.extend(

@@ -4,6 +4,7 @@
 //!   was right and is a side if it was not.
 //! - A revert would lose a file's edit that other work has made too. It is committed with the file's old value.
 //! - So is a withdrawn value that a cherry-pick brings back, or the pick of an older commit would replace it unasked.
+//! - A file's edit that equals a side of a conflict is committed as a join.
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -95,15 +96,14 @@ impl Agreed {
 impl Restated {
     /// Notes that the save is meant to leave `value` in `key`, alone or as a side. Keys ascend.
     pub fn note(&mut self, key: &Bytes, value: &Option<Bytes>) -> Result<()> {
-        if self.guessed.includes(key, value)? {
-            let side = self
-                .guessed
-                .sealed
-                .state(&self.guessed.session, key)?
-                .values()
-                .position(|side| side == value);
-            self.found.extend(side.map(|side| (key.clone(), side)));
-        }
+        if self.guessed.includes(key, value)? { self.note_side(key, value) } else { Ok(()) }
+    }
+
+    /// Follows [`note`](Restated::note), for a value that must be a write even if it is no guess.
+    pub fn note_side(&mut self, key: &Bytes, value: &Option<Bytes>) -> Result<()> {
+        let side =
+            self.guessed.sealed.state(&self.guessed.session, key)?.values().position(|side| side == value);
+        self.found.extend(side.map(|side| (key.clone(), side)).filter(|it| self.found.last() != Some(it)));
         Ok(())
     }
 
