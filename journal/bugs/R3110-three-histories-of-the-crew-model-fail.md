@@ -33,5 +33,6 @@
 Leaving the mark out would bring [R2362](R2362-a-wholly-reverted-commit-returned-through-a-rejection.md) back, and a van cannot tell that no such decision exists. The conflict has only values that somebody typed.
 
 A later search found the same conflict after an import that declined the key, whose receipt makes the last save a correction.
+It also found that such a mark can keep a field from a later revert, since each edit of a provisional record writes the fields that mainline has otherwise.
 
-**Test.** `saves_that_cancel_out_after_a_revert_of_others_that_did_make_no_conflict` and the one after it, which are expected to fail.
+**Test.** `saves_that_cancel_out_after_a_revert_of_others_that_did_make_no_conflict` and the two after it, which are expected to fail.

@@ -535,3 +535,11 @@ fn nor_do_they_after_an_import_that_left_their_key_as_it_was() {
     let declined = "v2 export; d1 tabulate; d1 reimport j C; v2 sync d1; v2 reimport k A; d1 reimport j A";
     ends("j=B", &format!("{declined}; v1 sync d1; v2 get d1; v2 set j C; v2 set j A; v1 set j B"));
 }
+
+/// The first revert makes the key provisional, so the last edit also writes the field that mainline has otherwise.
+#[test]
+#[should_panic(expected = "Lost")]
+fn a_revert_takes_a_field_that_was_edited_after_a_revert_of_saves_that_cancelled_out() {
+    let reverted = "fields; v1 set j C..; v1 set k Byp; v1 set k Axp; v1 sync d1; v1 revert 0";
+    ends("k=Ax_", &format!("{reverted}; v1 set k C..; v1 commit; v1 set k .._; v1 sync d1; v1 revert 1"));
+}

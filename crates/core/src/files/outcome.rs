@@ -5,7 +5,9 @@ use std::ops::Bound;
 use bytes::Bytes;
 use itertools::Itertools;
 use larch_formats::feature::KeyPattern;
-use larch_formats::fit::{Edits, Overlay, Receipt, Respelt, Shape, WholeValues, is_respellable_id, merge};
+use larch_formats::fit::{
+    Edits, Overlay, Place, Receipt, Respelt, Shape, WholeValues, is_respellable_id, merge,
+};
 use larch_formats::{Capacity, ExportId, SidesDigest, Stamp};
 use larch_history::Version;
 use larch_history::exports::Shown;
@@ -520,8 +522,8 @@ impl Judge<'_> {
                 (writes, outcome.joins, outcome.doubt) = (!leaves_doubts, false, Some(Doubt::UnseenSides));
             }
         }
-        outcome.is_stale =
-            !outcome.disputes_a_move && if writes { value.as_ref() } else { current } != edited.as_ref();
+        let saved = if writes { value.as_ref() } else { current };
+        outcome.is_stale = !outcome.disputes_a_move && !Place::all_agree(saved, edited.as_ref());
         let own_side = (state.is_conflict() && outcome.joins && state.holds(&value)).then(|| value.clone());
         outcome.write = writes.then_some(value);
         outcome.changes = (writes && outcome.joins).then(|| self.changes_of(key, origin)).transpose()?;

@@ -141,7 +141,9 @@ impl<'a> Tally<'a> {
         let effect = if outcome.joins {
             match outcome.changes {
                 Some(changes) => changes.joining(outcome.made_from),
-                None => Effect::Joins(outcome.made_from),
+                None if outcome.restates => Effect::Joins(None),
+                // Nothing shows that the row is an edit, so it does not second a side that it only respells.
+                None => Effect::JoinsWith(Vec::new()),
             }
         } else {
             outcome.effect.unwrap_or(Effect::Replaces)

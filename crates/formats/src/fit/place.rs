@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use itertools::Itertools;
 
 use super::merge::is_equal;
@@ -25,6 +26,15 @@ impl Place {
     pub fn changed(old: &[u8], new: &[u8]) -> BTreeSet<Place> {
         let [old, new] = [old, new].map(|value| Record::parse(value).unwrap_or_default());
         Place::all([&old, &new]).into_iter().filter(|it| !is_same(it.get(&old), it.get(&new))).collect()
+    }
+
+    /// Whether two values are equal, or are records that differ in no cell.
+    pub fn all_agree(one: Option<&Bytes>, other: Option<&Bytes>) -> bool {
+        let records = || Some([Record::parse(one?)?, Record::parse(other?)?]);
+        one == other
+            || records().is_some_and(|[one, other]| {
+                Place::all([&one, &other]).iter().all(|it| is_same(it.get(&one), it.get(&other)))
+            })
     }
 
     /// Whether two records have other outlines, as a feature's geometry or in a field such as `wkt`.

@@ -259,6 +259,20 @@ fn so_does_one_that_equals_a_side_of_a_conflict() {
 }
 
 #[test]
+fn a_row_that_agrees_with_a_record_in_another_order_is_not_called_stale() {
+    let fleet = Fleet::with_keys(0);
+    let main = home(&fleet.depot);
+    main.put("1", r#"{"lot":"1","owner":"Ines"}"#).unwrap();
+    let (options, mut table) =
+        (ExportOptions { format: Format::Csv, range: KeyRange::ALL, name: None }, Vec::new());
+    fleet.depot.export("main", &options, &mut table, drop).unwrap();
+    main.put("1", r#"{"owner":"Omar","lot":"1"}"#).unwrap();
+    let edited = String::from_utf8(table).unwrap().replace("Ines", "Omar");
+    let imported = main.import_file(read(&fleet.depot, &edited, "lot"), false, || Ok(())).unwrap();
+    assert_eq!((imported.counts.stale, imported.notes), (0, Vec::new()));
+}
+
+#[test]
 fn a_copy_whose_cell_was_declined_does_not_make_the_first_file_write_again() {
     let fleet = fleet_with(["a", "b"]);
     let (main, exported) = (home(&fleet.depot), export(&fleet.depot, None));

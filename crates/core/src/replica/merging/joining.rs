@@ -20,7 +20,7 @@ pub enum Effect {
     Joins(Option<Option<Bytes>>),
     /// The same, for one that was made on another lot than the key now stands for.
     JoinsLate(Option<Option<Bytes>>, Use),
-    /// It joins them, and so do these others.
+    /// It joins them unless it is among them, and so do these others.
     JoinsWith(Vec<Option<Bytes>>),
     /// It was made from an older value, and writes only the fields in which it differs from `unedited`. That is the
     /// key's value, less any of these edits that other work has made too.
