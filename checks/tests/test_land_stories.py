@@ -29,7 +29,7 @@ def breaches(seeds: Iterable[int], vans_resolve: bool) -> list[str]:
 
 def test_vans_that_resolve_keep_the_land(program: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("LARCH", str(program))
-    assert not breaches([*range(40), 88, 297, 358, 574, 665], vans_resolve=True)
+    assert not breaches([*range(40), 88, 297, 358, 574, 665, 830925, 831262, 831910], vans_resolve=True)
 
 
 def test_stories_that_once_ended_wrong(program: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -38,6 +38,7 @@ def test_stories_that_once_ended_wrong(program: Path, monkeypatch: pytest.Monkey
     seeds += [600787, 600993, 601800, 601893, 602031, 602278, 610304, 711381]
     seeds += [711062, 711686, 712206, 713177, 713514, 714026, 714923]
     seeds += [800039, 800300, 801532, 802476, 802643, 802750, 803589, 803683, 803761, 804594, 810339, 811884]
+    seeds += [815373, 840980]
     assert not breaches(seeds, vans_resolve=False)
 
 

@@ -242,7 +242,10 @@ impl Act {
 
     /// True only if the two have the same [`shown`](Act::shown) values.
     pub(super) fn was_shown_the_same(&self, other: &Act) -> bool {
-        !self.adds_sides() && !other.adds_sides() && self.old == other.old
+        !self.adds_sides()
+            && !other.adds_sides()
+            && self.lot.is_screened == other.lot.is_screened
+            && self.old == other.old
     }
 
     /// The values that its branch showed, and that it does away with.

@@ -74,7 +74,7 @@ impl<'a> Case<'a> {
         let (mut shown, mut display_of) = (Vec::new(), Vec::new());
         for alike in acts.chunk_by(Act::was_shown_the_same) {
             display_of.extend(alike.iter().map(|_| shown.len()));
-            shown.push(alike[0].shown());
+            shown.push(whole_lots::unscreened(&alike[0], written.iter().flatten().chain(&start)));
         }
         let mut fields = if acts.iter().any(|act| act.is_by_field || act.cuts_fields) {
             let sides = written.iter().flatten().chain(&start).map(|side| &side.value);
@@ -358,16 +358,15 @@ impl<'a> Case<'a> {
             let without = self.settle_without(&strays, &|_| false)?;
             return whole_lots::with_strays(self, &cells, &strays, without);
         }
-        if let Some(verdict) = whole_lots::unmixed(self, &judge, &cells, &latest)? {
-            return Ok(verdict);
-        }
-        let verdict = sides::verdict(self, &judge, cells, respellings.collect())?;
-        match verdict.state {
-            State::Settled(None) => {
-                Ok(whole_lots::disputed_deletion(self, &judge, &latest)?.unwrap_or(verdict))
-            }
-            _ => Ok(verdict),
-        }
+        let verdict = match whole_lots::unmixed(self, &judge, &cells, &latest)? {
+            Some(verdict) => verdict,
+            None => sides::verdict(self, &judge, cells, respellings.collect())?,
+        };
+        let verdict = match verdict.state {
+            State::Settled(None) => whole_lots::disputed_deletion(self, &judge, &latest)?.unwrap_or(verdict),
+            _ => verdict,
+        };
+        whole_lots::with_missed_reverts(self, &judge, whole_lots::with_changes_made_twice(self, verdict)?)
     }
 
     /// The positions of an act's claims.

@@ -7,6 +7,7 @@ use itertools::Itertools;
 
 use super::replacing::{Judge, targets_of};
 use super::{Act, Case, Claim, Kind, Verdict};
+use crate::superseded::Lineage;
 use crate::{Result, Side, State};
 
 /// What a write has to do with the lot under its key.
@@ -28,6 +29,8 @@ pub struct LotRole {
     pub rejects: bool,
     /// What it withdraws is a lineage.
     pub is_of_lineage: bool,
+    /// Under rule 18, a limited member writes a lineage, which it may have been shown without some names.
+    pub is_screened: bool,
 }
 
 impl Act {
@@ -42,10 +45,29 @@ impl Act {
         self.old.holds(record)
     }
 
+    /// Whether it withdraws a write that is part of no change, and so alters or removes the key's record.
+    pub fn reverts_an_edit(&self) -> bool {
+        self.kind == Kind::Withdraw
+            && !self.lot.takes_a_use_back
+            && matches!(self.old, State::Settled(Some(_)))
+            && self.old != self.new
+    }
+
     /// Whether it is a ruling that leaves `side` in the conflict. A side that it takes out may have some of the same fields.
     pub(super) fn keeps_whole(&self, side: &Option<Bytes>) -> bool {
         self.lot.keeps_lots_whole && self.lot.has_lineage && self.adds_sides() && self.new.holds(side)
     }
+}
+
+/// What `act` was [shown](Act::shown), and those of the key's other `values` that this stood for.
+pub fn unscreened<'a>(act: &Act, values: impl Iterator<Item = &'a Side>) -> Vec<Option<Bytes>> {
+    let mut shown = act.shown();
+    for Side { value, .. } in values.take_while(|_| act.lot.is_screened) {
+        if !shown.contains(value) && shown.iter().any(|it| Lineage::may_be_shown_as(value, it)) {
+            shown.push(value.clone());
+        }
+    }
+    shown
 }
 
 /// The *strays*: standing writes that were made on a lot which has since been taken back. Each comes with the act that
@@ -144,6 +166,25 @@ pub fn with_strays(
     Ok(Verdict { state, writers, has_nameless_side })
 }
 
+/// If a deleted piece is still a side, since another crew has made the same change, names the deleter's change on the
+/// absent side. A van could not otherwise tell that from a deletion of the parent.
+pub fn with_changes_made_twice(case: &Case, verdict: Verdict) -> Result<Verdict> {
+    let State::Conflict(sides) = &verdict.state else { return Ok(verdict) };
+    let mut sides = sides.to_vec();
+    let deleters = case.acts.iter().positions(|it| it.is_a_deletion() && verdict.writers.contains(&it.id));
+    for (deleter, maker) in deleters.cartesian_product(case.acts.iter().positions(Act::is_a_change)) {
+        let Act { id, new, .. } = &case.acts[maker];
+        if sides[0].value.is_none()
+            && new.value().is_some_and(|piece| verdict.state.holds(&Some(piece.clone())))
+            && !case.acts[deleter].lot.has_lineage
+            && case.saw(deleter, maker)?
+        {
+            sides[0].commits.push(id.short());
+        }
+    }
+    Ok(Verdict { state: State::from_sides(sides), ..verdict })
+}
+
 /// Names on every side the resolutions that have left the conflict open. That tells vans to leave it to a depot.
 pub fn with_half_resolutions(case: &Case, verdict: Verdict) -> Verdict {
     let ids =
@@ -153,6 +194,33 @@ pub fn with_half_resolutions(case: &Case, verdict: Verdict) -> Verdict {
     }
     let named = |side: Side| Side { commits: [side.commits, ids.clone()].concat(), ..side };
     Verdict { state: State::from_sides(verdict.state.sides(None).into_iter().map(named)), ..verdict }
+}
+
+/// A change hands its lot's values on to its children, where no revert reaches them. So it is at odds with the revert of an
+/// edit that it was made on, if neither had seen the other.
+pub fn with_missed_reverts(case: &Case, judge: &Judge, mut verdict: Verdict) -> Result<Verdict> {
+    let standing = |test: fn(&Act) -> bool| case.acts.iter().positions(test).filter(|&it| judge.stands(it));
+    for (taker, mover) in
+        standing(Act::reverts_an_edit).cartesian_product(standing(Act::is_a_change).collect_vec())
+    {
+        let (revert, change) = (&case.acts[taker], &case.acts[mover]);
+        if let State::Settled(value) = &revert.new
+            && revert.old == change.old
+            && !verdict.state.holds(value)
+            && !case.saw(taker, mover)?
+            && !case.saw(mover, taker)?
+            && !is_resolved(case, judge, [mover, taker])?
+        {
+            let mut sides = verdict.state.sides(None);
+            if !verdict.state.is_conflict() {
+                sides = vec![Side::by(verdict.state.value().cloned(), &change.author, change.id)];
+            }
+            sides.push(Side::by(value.clone(), &revert.author, revert.id));
+            verdict.state = State::from_sides(sides);
+            verdict.writers.extend([revert.id, change.id]);
+        }
+    }
+    Ok(verdict)
 }
 
 /// If some of the `latest` claims edit a lot that has lost its key, every side is a record as its author wrote it.

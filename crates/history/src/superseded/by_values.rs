@@ -75,8 +75,11 @@ impl ByValues<'_> {
         self.family.at(self.key).any(|it| it.after(self.key).is_none())
     }
 
+    /// There are several if a lot has left the key and come back.
     fn of_the_base(&self) -> BTreeSet<Use> {
-        self.state.base().filter(Option::is_some).map(|base| self.matching(&base)).unwrap_or_default()
+        let base = self.state.base().flatten();
+        let known = self.family.known_values(self.key).into_iter().filter(|_| base.is_some());
+        known.filter(|(_, known)| is_same_land(known, &base)).map(|(found, _)| found).collect()
     }
 
     /// Whether the conflict may be between work on a change and its taking back. Merging names that on every side.
@@ -130,7 +133,10 @@ impl ByValues<'_> {
                 of_base.len() == 1 && sides[1..].iter().all(|it| self.matching(&it.value) == of_base);
             if is_one_lot { &freed | &of_base } else { BTreeSet::new() }
         } else if freed.is_empty() {
-            self.of_an_edit()
+            // Or it may be the fall of the base's maker, or the deletion of a piece that two crews have made alike.
+            let has_stood = of_base.iter().all(|it| family.maker(it).is_none_or(|it| family.stands(it)));
+            let is_only_deletions = sides[0].commits.len() <= sides[0].authors.len().max(1);
+            if has_stood && is_only_deletions { self.of_an_edit() } else { BTreeSet::new() }
         } else if sides[1..].iter().any(|side| self.of_a_record(&side.value).is_empty()) {
             BTreeSet::new()
         } else {

@@ -168,6 +168,7 @@ pub fn lot_role(sight: &Sight, held: &HeldCommit, key: &[u8], act: &Act) -> Resu
         return Ok(role);
     }
     role.keeps_lots_whole = true;
+    role.is_screened = is_of_lineage && !held.commit.certificate.restrictions().is_empty();
     if act.targets.is_empty() {
         role.starts_a_use = act.is_plain()
             && !is_of_lineage

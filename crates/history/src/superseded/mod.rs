@@ -355,6 +355,16 @@ impl Lineage {
         Some(Lineage { related: related.collect(), ..self })
     }
 
+    /// Whether a limited member may have been given that `value` as `shown`.
+    pub(crate) fn may_be_shown_as(value: &Option<Bytes>, shown: &Option<Bytes>) -> bool {
+        let nameless = |value: &Option<Bytes>| {
+            let mut lineage = Lineage { related: BTreeSet::new(), ..Lineage::read(value.as_ref()) };
+            lineage.origins.iter_mut().for_each(|it| (it.parent, it.is_unnamed) = (String::new(), false));
+            Some(lineage).filter(|it| !it.origins.is_empty())
+        };
+        nameless(value).is_some_and(|it| Some(it) == nameless(shown))
+    }
+
     fn placeholder(only: &Coverage, value: &Bytes) -> Bytes {
         let withheld = Some(hex::encode(&digest("larch withheld lineage", value).0[..8]));
         // Larch 0.3 knows no placeholders, but refuses to resolve a lineage that is related to a key which it lacks.

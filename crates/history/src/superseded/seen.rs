@@ -50,9 +50,13 @@ impl Lineage {
             changes.iter().rposition(|it| it.is_some_and(|it| it.after(key) == base)).map(|at| at + 1);
         let replaced_base =
             changes.iter().rposition(|it| it.is_some_and(|it| is_same_land(&it.before(key), &base)));
+        let made_its_land =
+            changes.iter().rposition(|it| it.is_some_and(|it| is_same_land(&it.after(key), &base)));
         let guess = match now.values().all(|side| is_same_land(side, &base)) {
             true => changes.len(),
-            false => replaced_base.max(made_base).unwrap_or(changes.len().saturating_sub(1)),
+            false => {
+                replaced_base.max(made_its_land.map(|at| at + 1)).unwrap_or(changes.len().saturating_sub(1))
+            }
         };
         let noted = seen
             .map(|seen| lineage.ids().take_while(|id| seen.contains(id)).count().max(made_base.unwrap_or(0)));

@@ -259,3 +259,33 @@ fn reverting_a_split_or_the_deletion_that_it_met_does_not_show_the_parent() {
         assert_eq!(map(&home(van)), due);
     }
 }
+
+#[test]
+fn the_deletion_of_a_piece_that_two_crews_made_alike_does_not_pass_for_its_parents() {
+    for syncs_between in [false, true] {
+        let fleet = fleet_with("7");
+        let [van, twin, other] = ["van-1", "van-2", "van-3"].map(|name| fleet.van(name));
+        [&van, &twin].iter().for_each(|it| supersede(&home(it), &["7"], &[("20", 0..4), ("7", 4..8)]));
+        home(&van).commit("").unwrap();
+        syncs_between.then(|| fleet.sync(&van));
+        home(&van).delete("7").unwrap();
+        sync(&fleet, &[&van, &twin, &other]);
+        let refusal = resolve(&home(&other), "7", 0).unwrap_err().to_string();
+        assert!(refusal.contains("resolve it on a depot"), "{refusal}");
+        keep(&home(&fleet.depot), "7", "");
+        assert_eq!(map(&home(&fleet.depot)), "20=0..4");
+    }
+}
+
+#[test]
+fn a_limited_crew_reverts_its_split_of_a_lot_whose_parent_it_may_not_know() {
+    let fleet = fleet_with("secret");
+    supersede(&home(&fleet.depot), &["secret"], &[("n1", 0..8)]);
+    let tablet = limited_to(&fleet, "tablet", &KeyRange::prefix(b"n").into());
+    supersede(&home(&tablet), &["n1"], &[("n2", 0..3), ("n3", 3..8)]);
+    let split = home(&tablet).commit("").unwrap().unwrap();
+    fleet.sync(&tablet);
+    home(&tablet).revert(&split.short()).unwrap();
+    fleet.sync(&tablet);
+    assert_eq!(map(&home(&fleet.depot)), "n1=0..8");
+}

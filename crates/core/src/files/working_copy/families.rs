@@ -203,9 +203,9 @@ impl Plan<'_> {
             let stored = Lineage::read_whole(state.value())?;
             let lineage = Lineage::as_seen(key, (base, seen.as_deref()), |key| version.state(key))?;
             let is_unchanged = lineage.ids().eq(stored.ids());
-            let is_current = is_unchanged && parent.value().is_some();
-            deleted
-                .extend((is_unchanged && planned.is_none() && parent == State::Settled(None)).then_some(key));
+            let is_deleted = is_unchanged && planned.is_none() && parent.holds(&None);
+            let is_current = is_unchanged && !is_deleted && parent.value().is_some();
+            deleted.extend(is_deleted.then_some(key));
             let effect = match is_current {
                 _ if state.is_conflict() => Effect::Joins(None),
                 false => Effect::Joins(Some(lineage.value())),
