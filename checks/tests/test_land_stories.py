@@ -38,7 +38,7 @@ def test_stories_that_once_ended_wrong(program: Path, monkeypatch: pytest.Monkey
     seeds += [600787, 600993, 601800, 601893, 602031, 602278, 610304, 711381]
     seeds += [711062, 711686, 712206, 713177, 713514, 714026, 714923]
     seeds += [800039, 800300, 801532, 802476, 802643, 802750, 803589, 803683, 803761, 804594, 810339, 811884]
-    seeds += [815373, 840980]
+    seeds += [815373, 840980, 850261, 851894]
     assert not breaches(seeds, vans_resolve=False)
 
 

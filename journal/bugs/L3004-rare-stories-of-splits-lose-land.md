@@ -27,7 +27,7 @@ The others were older. Each was shrunk to its fewest steps, and replayed with ev
 | [A ruling took a record for another lot's](L3204-a-ruling-took-a-record-for-another-lots.md) | 714923, 802476 |
 | [A split outlived a deletion that was in conflict](L3205-a-split-outlived-a-deletion-that-was-in-conflict.md) | 802643, 811884 |
 
-In seed 714026 no side shows the deletion, since the new lot has replaced it. `resolve` now says that it drops that deletion, as it already did against a change that stands.
+In seed 714026 no side shows the deletion, since the new lot has replaced it. The first try only had `resolve` say that it drops the deletion, which satisfied the judge and mended nothing. Choosing against the new lot now puts the lineage in conflict, between the deletion and the change or its revert. A van cannot see such a deletion: see the table below.
 
 ## Open
 

@@ -108,14 +108,23 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
         }
         let mut lineage = self.state(&lineage_key(key))?;
         let settled = now.filter(|_| !lineage.is_conflict());
-        if uses.iter().all(|found| settled.as_ref() == Some(found)) && self.uses.hides_a_deletion(key)? {
-            self.dropped
-                .insert(format!("the deletion of {key}, which came before its number was used again"));
+        if uses.iter().all(|found| settled.as_ref() == Some(found))
+            && let Some(deleted) = self.uses.hidden_deletion(&family, key)?
+            && settled.as_ref() != Some(&deleted)
+        {
+            if deleted.is_some() && family.maker(&deleted).is_none() {
+                self.drop_an_undone_deletion(key);
+            } else {
+                let other = family.lineage_to(key, &deleted).value();
+                let noted = Lineage::read(lineage.value()).with_late_side(&None, deleted).value();
+                self.writes.insert(lineage_key(key), State::Settled(noted).joined(&other, self.author));
+                return Ok(());
+            }
         }
         for found in uses.into_iter().filter(|found| settled.as_ref() != Some(found)) {
             if found.is_some() && family.maker(found).is_none() {
                 chosen.as_ref().map_or(Ok(()), |_| Err(cannot_stand(key)))?;
-                self.dropped.insert(format!("the deletion of {key}, which was a piece of an undone change"));
+                self.drop_an_undone_deletion(key);
                 continue;
             }
             // Only its parents' lineages can offer a change of Larch 0.4.
@@ -145,6 +154,10 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             self.writes.insert(lineage_key(key), State::Settled(cleared.value()));
         }
         Ok(())
+    }
+
+    fn drop_an_undone_deletion(&mut self, key: &str) {
+        self.dropped.insert(format!("the deletion of {key}, which was a piece of an undone change"));
     }
 
     /// Changes of Larch 0.4 that gave a child the same key conflict only in that record. So choosing its side takes the
@@ -253,7 +266,11 @@ impl<'a, F: Fn(&[u8]) -> Result<State>> Ruling<'a, F> {
             decision.after.maker(now).map_or(Ok(()), |maker| decision.after.require_in_reach(maker))?;
         }
         own.extend(if own.is_empty() { uncovered.map_or(due, |value| vec![value]) } else { restored });
-        if state == State::Settled(None) && !own.contains(&None) && self.uses.was_also_deleted(key)? {
+        let is_noted_as_deleted =
+            !state.is_conflict() && decision.before.late_use(key, &None).as_ref() == Some(now);
+        if !own.contains(&None)
+            && (is_noted_as_deleted || state == State::Settled(None) && self.uses.was_also_deleted(key)?)
+        {
             own.push(None);
         }
         self.dropped.extend(decision.drops_a_deletion_of(key).then(|| format!("the deletion of {key}")));

@@ -221,37 +221,40 @@ impl<'a> Uses<'a> {
         was_also_deleted(&self.sight, &key, &writers)
     }
 
-    /// Whether a crew deleted the key's lot and drew another there, unaware of a change of the first or of its revert. No
-    /// side of their conflict shows that deletion.
-    pub(super) fn hides_a_deletion(&self, key: &str) -> Result<bool> {
-        let acts = if self.is_on_a_depot { self.acts(&key.to_owned().into())? } else { Vec::new() };
+    /// The use of a lot that a crew deleted before it drew another there, unaware of a change of the first or of its revert.
+    /// No side of their conflict shows that deletion.
+    pub(super) fn hidden_deletion(&self, family: &Family, key: &str) -> Result<Option<Use>> {
+        if !self.is_on_a_depot {
+            return Ok(None);
+        }
+        let trail = self.trail(family, key)?;
         let named = self.state(key.as_bytes())?.sides(None).into_iter().filter(|it| it.value.is_some());
-        let named = named.flat_map(|side| side.commits).collect_vec();
+        let (named, acts) = (named.flat_map(|side| side.commits).collect_vec(), &trail.acts);
         let standing = acts.iter().filter(|act| !acts.iter().any(|it| it.targets.contains(&act.id)));
         let (changes, others): (Vec<_>, Vec<_>) = standing
             .filter(|act| act.is_plain() && act.old.value().is_some())
             .partition(|act| act.lot.has_lineage);
         let writers = acts.iter().filter(|act| named.contains(&act.id.short()));
         let reverts = acts.iter().filter(|act| act.lot.takes_a_use_back);
+        let reverts = reverts.flat_map(|it| it.targets.iter().map(|&target| (it.id, target))).collect_vec();
         for (act, writer) in others.into_iter().cartesian_product(writers) {
             let deletes = act.is_a_deletion()
                 || creates_a_feature(&self.sight, &*self.sight.commit(act.id)?, key.as_bytes(), act)?;
-            if deletes && (act.id == writer.id || self.sight.saw(writer.id, act.id)?) {
-                for change in &changes {
-                    if !self.sight.saw(writer.id, change.id)? && !self.sight.saw(change.id, act.id)? {
-                        return Ok(true);
-                    }
-                }
-                for (revert, &change) in
-                    reverts.clone().flat_map(|it| it.targets.iter().map(move |id| (it, id)))
-                {
-                    if self.sight.saw(act.id, change)? && !self.sight.saw(writer.id, revert.id)? {
-                        return Ok(true);
-                    }
-                }
+            if !deletes || act.id != writer.id && !self.sight.saw(writer.id, act.id)? {
+                continue;
+            }
+            let mut is_unaware = false;
+            for change in &changes {
+                is_unaware |= !self.sight.saw(writer.id, change.id)? && !self.sight.saw(change.id, act.id)?;
+            }
+            for &(revert, change) in &reverts {
+                is_unaware |= self.sight.saw(act.id, change)? && !self.sight.saw(writer.id, revert)?;
+            }
+            if is_unaware {
+                return Ok(trail.in_write(act, (&trail.lineage_after(act.id)?, false), &None)?.pop_last());
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// What the key had before the commit that made `change` and was reverted. That may have edited it first.
@@ -410,7 +413,9 @@ fn may_have_written<'a>(acts: &[&'a Act], value: &Option<Bytes>) -> Vec<&'a Act>
     let withdrawn = BTreeSet::from_iter(in_force.flat_map(|act| &act.targets));
     let mut found = acts.to_vec();
     found.retain(|act| act.targets.is_empty() && !withdrawn.contains(&act.id));
-    let gives_it = |act: &&Act| act.new.holds(value) && !(act.adds_sides() && act.old.holds(value));
+    // A piece that its own commit deleted is a join that changes nothing.
+    let only_keeps_it = |act: &Act| act.adds_sides() && act.old.holds(value) && act.old != act.new;
+    let gives_it = |act: &&Act| act.new.holds(value) && !only_keeps_it(act);
     if value.is_none() || found.iter().any(gives_it) {
         found.retain(gives_it);
     }

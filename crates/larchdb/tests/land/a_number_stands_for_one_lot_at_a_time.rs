@@ -1,13 +1,14 @@
 //! Surveyors use numbers again. No revert, undo or choice may take one lot for another that has had its number.
 #![allow(clippy::unwrap_used)]
 
+use itertools::Itertools;
 use larchdb::files::Extent;
-use larchdb::{Branch, Choice, ConflictFilter, Edit, KeyRange, Land, Replica};
+use larchdb::{Branch, Bytes, Choice, ConflictFilter, Edit, KeyRange, LINEAGE_SUFFIX, Land, Replica};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
 use super::wrong_land_is_always_a_conflict::{
-    Pieces, is_whole, keep, map, open, parcel, road, sell, settle_blindly, supersede,
+    Pieces, is_whole, keep, map, open, parcel, resolve, road, sell, settle_blindly, supersede,
 };
 use crate::files::a_working_copy_saves_just_its_edits::Work;
 use crate::support::*;
@@ -519,16 +520,54 @@ fn reverting_one_of_two_equal_changes_leaves_the_other_on_record() {
 }
 
 #[test]
-fn keeping_a_split_names_the_deletion_that_a_new_lot_hides() {
-    both_ways(|depot, main, other| {
-        supersede(main, &["7"], HALVES);
-        other.delete("7").unwrap();
-        commit(other);
-        other.put("7", parcel("7", &(30..34))).unwrap();
-        merge(depot, other);
-        let (_, _, notes) = main.resolve_and_tell(&KeyRange::ALL.into(), &Choice::Side(0)).unwrap();
-        assert_eq!(notes, ["this also drops the deletion of 7, which came before its number was used again"]);
-    });
+fn a_deletion_that_a_new_lot_hides_conflicts_with_a_split() {
+    for (west, is_deletion_kept) in ["7", "20"].into_iter().cartesian_product([false, true]) {
+        both_ways(|depot, main, other| {
+            supersede(main, &["7"], &[(west, 0..4), ("21", 4..8)]);
+            other.delete("7").unwrap();
+            commit(other);
+            other.put("7", parcel("7", &(30..34))).unwrap();
+            merge(depot, other);
+            keep(main, "7", if west == "7" { "[4,0]" } else { "" });
+            answer_whether_split(main, "7", !is_deletion_kept);
+            let pieces = if is_deletion_kept { String::new() } else { format!("{west}=0..4 21=4..8 ") };
+            assert_eq!(map(main), format!("{pieces}8=8..16 9=16..24"));
+        });
+    }
+}
+
+#[test]
+fn a_deletion_that_a_new_lot_hides_conflicts_with_the_revert_of_a_split() {
+    for (west, is_deletion_kept) in ["7", "20"].into_iter().cartesian_product([false, true]) {
+        both_ways(|depot, main, _| {
+            supersede(main, &["7"], &[(west, 0..4), ("21", 4..8)]);
+            let split = commit(main);
+            main.delete(west).unwrap();
+            commit(main);
+            main.put(west, parcel(west, &(30..34))).unwrap();
+            main.revert(&split).unwrap();
+            depot.integrate().unwrap();
+            keep(main, west, if west == "7" { "[8,0]" } else { "" });
+            answer_whether_split(main, west, is_deletion_kept);
+            let left = if is_deletion_kept { "21=4..8" } else { "7=0..8" };
+            assert_eq!(map(main), format!("{left} 8=8..16 9=16..24"));
+        });
+    }
+}
+
+/// Settles the lot's lineage, which has the split as one of two sides. Then keeps any deletion that is left in question.
+fn answer_whether_split(main: &Branch, lot: &str, is_split: bool) {
+    let lineage = format!("{lot}*");
+    assert_eq!(open(main), [&*lineage]);
+    let sides = &states(&main.snapshot().unwrap())[format!("{lot}{LINEAGE_SUFFIX}").as_bytes()];
+    let has_the_split = |side: &Option<Bytes>| {
+        let text = String::from_utf8_lossy(side.as_deref().unwrap_or_default());
+        text.contains(r#""changes":[{"#) || text.contains("origins")
+    };
+    resolve(main, &lineage, sides.iter().position(|side| has_the_split(side) == is_split).unwrap()).unwrap();
+    if !open(main).is_empty() {
+        keep(main, lot, "");
+    }
 }
 
 #[test]

@@ -174,7 +174,11 @@ fn lineage_of_a_free_key(
         sides.push(Lineage::read_whole(side.as_ref())?.when_last_free(key));
     }
     let shared = |side: &Lineage| side.ids().filter(|id| seen.contains(id)).count();
-    let side = sides.into_iter().max_by_key(|side| (shared(side), std::cmp::Reverse(side.ids().count())));
+    // If the key had a lot before any change, it is free only on a side that has moved that lot.
+    let frees_the_first =
+        |side: &Lineage| side.changes.first().is_some_and(|it| side.ids().next() == Some(&it.id));
+    let fit = |side: &Lineage| (frees_the_first(side), shared(side), std::cmp::Reverse(side.ids().count()));
+    let side = sides.into_iter().max_by_key(fit);
     Ok((side.and_then(|it| it.value()), Effect::Joins(None)))
 }
 
