@@ -59,11 +59,11 @@ impl Mark {
         if saves.iter().all(Vec::is_empty) { Mark::Withdraw(targets) } else { Mark::Omit(targets, saves) }
     }
 
-    /// A withdrawal that takes every save of `target` too.
+    /// The same withdrawal, but of those saves of `target`. No saves stand for all.
     #[doc(hidden)]
-    pub fn also_withdrawing(&self, target: CommitId) -> Mark {
+    pub fn with_target(&self, target: CommitId, saves: Vec<u32>) -> Mark {
         let named = self.targets().iter().map(|&id| (id, self.saves_listed(id).to_vec()));
-        Mark::withdrawing(BTreeMap::from_iter(named.chain([(target, Vec::new())])))
+        Mark::withdrawing(BTreeMap::from_iter(named.chain([(target, saves)])))
     }
 
     /// The saves that it lists for `target`. There are none unless it is an [`Omit`](Mark::Omit).

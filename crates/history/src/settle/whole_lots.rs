@@ -148,10 +148,11 @@ pub fn with_strays(
         State::Settled(value) => takers.map(|it| Side::by(value.clone(), &it.author, it.id)).collect(),
     };
     for Claim { act, side, .. } in claims.iter().map(|&claim| &case.claims[claim]) {
-        let Some(act) = act.map(|act| &case.acts[act]) else { continue };
+        let Some((at, act)) = act.map(|at| (at, &case.acts[at])) else { continue };
         // Both remove the key, but only one means its land to go. A rejected record must not show even as a side.
         if state == State::Settled(None) && act.is_a_deletion() && !act.lot.has_lineage && !is_rejected {
-            sides.push(Side { value: act.old.value().cloned(), authors: Vec::new(), ..side.clone() });
+            let value = record_beneath(case, at, strays[&at])?;
+            sides.push(Side { value, authors: Vec::new(), ..side.clone() });
         }
         // A file's deletion could only add its lot as a side.
         sides.push(Side { value: side.value.clone().filter(|_| !act.disputes_a_move()), ..side.clone() });
@@ -183,6 +184,22 @@ pub fn with_changes_made_twice(case: &Case, verdict: Verdict) -> Result<Verdict>
         }
     }
     Ok(Verdict { state: State::from_sides(sides), ..verdict })
+}
+
+/// The record that `deleter` found, less the last edits if a decision other than `taker` has withdrawn those.
+fn record_beneath(case: &Case, deleter: usize, taker: usize) -> Result<Option<Bytes>> {
+    let others = (0..case.acts.len()).filter(|&it| it != taker);
+    let withdrawn = BTreeSet::from_iter(others.flat_map(|it| targets_of(case, it)));
+    let mut record = &case.acts[deleter].old;
+    for (at, edit) in case.acts[..deleter].iter().enumerate().rev() {
+        if edit.is_plain() && edit.new == *record && case.saw(deleter, at)? {
+            if !withdrawn.contains(&at) || edit.lot.has_lineage || edit.old.value().is_none() {
+                break;
+            }
+            record = &edit.old;
+        }
+    }
+    Ok(record.value().cloned())
 }
 
 /// Names on every side the resolutions that have left the conflict open. That tells vans to leave it to a depot.

@@ -527,3 +527,62 @@ fn rejecting_the_deletion_of_a_new_piece_brings_the_piece_back() {
     decide(&fleet.depot, day, saves("1"));
     assert_eq!(states(&main_of(&fleet.depot))[&b"piece"[..]], [Some("land".into())]);
 }
+
+#[test]
+fn reverting_the_save_that_an_undo_went_back_to_takes_the_undo_too() {
+    // The values that one commit saves, how many of those are undone, the saves to revert, and what is left.
+    for (values, undone, saves, left) in [
+        ("meadow ocean desert", 1, "1-2", "meadow"),
+        ("meadow ocean desert", 1, "1", "meadow"),
+        ("meadow ocean desert", 1, "0", "ocean"),
+        ("meadow ocean desert", 1, "2", "ocean"),
+        ("meadow ocean desert", 2, "0", "value 1"),
+        ("meadow ocean desert", 2, "1", "meadow"),
+        ("meadow ocean meadow ocean", 1, "2", "ocean"),
+        ("meadow ocean meadow ocean", 3, "2", "meadow"),
+    ] {
+        let (fleet, van, _) = wary_fleet();
+        values.split(' ').for_each(|value| edit(&van, 1..2, value));
+        let id = commit(&van);
+        (0..undone).for_each(|_| drop(home(&van).undo().unwrap()));
+        fleet.sync(&van);
+        home(&fleet.depot).revert_some(&Reverting { saves: saves.parse().ok(), ..of_commit(id) }).unwrap();
+        fleet.sync(&van);
+        assert_eq!(sides(&fleet.depot, 1), [left], "{values}, {undone} undone, without {saves}");
+    }
+}
+
+#[test]
+fn a_revert_follows_an_undo_that_uncovers_an_undo() {
+    for (is_undone, left) in [(true, "value 1"), (false, "pond")] {
+        let (fleet, van, _) = wary_fleet();
+        ["ocean", "desert"].into_iter().for_each(|value| edit(&van, 1..2, value));
+        let id = commit(&van);
+        home(&van).undo().unwrap();
+        edit(&van, 1..2, "pond");
+        commit(&van);
+        is_undone.then(|| home(&van).undo().unwrap());
+        fleet.sync(&van);
+        home(&fleet.depot).revert(&id.short()).unwrap();
+        fleet.sync(&van);
+        assert_eq!(sides(&fleet.depot, 1), [left]);
+    }
+}
+
+#[test]
+fn a_rejected_value_is_no_side_against_the_deletion_of_a_reverted_piece() {
+    let (fleet, van) = strict_fleet();
+    home(&van).supersede([key(99)], [(key(200), "piece")]).unwrap();
+    let split = commit(&van);
+    fleet.sync(&van);
+    home(&van).save((0..50).chain([200]).map(|it| Edit::put(key(it), "wrong"))).unwrap();
+    let slip = commit(&van);
+    delete(&van, 200..201);
+    let deletion = commit(&van);
+    fleet.sync(&van);
+    decide(&fleet.depot, slip, saves("0"));
+    home(&fleet.depot).revert(&split.short()).unwrap();
+    fleet.depot.accept(&[deletion]).unwrap();
+    assert_eq!(sides(&fleet.depot, 200), ["piece"]);
+    home(&fleet.depot).resolve(KeyRange::prefix(key(200).as_bytes()), &larchdb::Choice::Provisional).unwrap();
+}

@@ -103,3 +103,31 @@ fn a_wipe_beneath_two_rejections_that_have_both_merged_reaches_no_mainline() {
     meet(&fleet, &second);
     assert!(fewest_keys(&fleet.depot) >= 70, "the wipe has merged");
 }
+
+/// Both depots hold what one rejection has left of two commits.
+fn two_rests() -> (Fleet, Replica, [CommitId; 2]) {
+    let fleet = with_policy(PolicyChange { deletes: Some(10), ..PolicyChange::default() });
+    let ((van, _), second) = (van_with_a_calendar(&fleet), fleet.join("depot-2", Role::Depot));
+    let commits = [0, 1].map(|part| {
+        delete(&van, 20 * part..20 * part + 20);
+        delete(&van, 90 + part..91 + part);
+        commit(&van)
+    });
+    send(&van, &fleet.depot);
+    fleet.depot.review().reject_some(commits[0], &Rejecting::default()).unwrap();
+    meet(&fleet, &second);
+    assert_eq!([&fleet.depot, &second].map(held), [commits; 2]);
+    (fleet, second, commits)
+}
+
+#[test]
+fn acceptances_at_two_depots_add_up() {
+    let (fleet, second, commits) = two_rests();
+    fleet.depot.accept(&commits[..1]).unwrap();
+    second.accept(&commits[1..]).unwrap();
+    meet(&fleet, &second);
+    for depot in [&fleet.depot, &second] {
+        depot.integrate().unwrap();
+        assert_eq!((held(depot), fewest_keys(depot), warned_of(depot)), (vec![], 98, vec![]));
+    }
+}

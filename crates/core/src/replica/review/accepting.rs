@@ -11,6 +11,7 @@ use super::evidence::Evidence;
 use super::holding::Reviewer;
 use super::rejecting::{rejections_over, with_followers};
 use super::rejections::{RejectedWrites, Rejection};
+use super::signed_holds::SignedHold;
 use super::{FreshStarts, Review};
 use crate::replica::commit_if_any;
 use crate::replica::commits::{CommitState, Commits};
@@ -67,6 +68,11 @@ pub fn approve(depot: &Replica, session: &Session, commits: &[CommitId]) -> Resu
         last.insert((held.id, held.author().to_owned()));
     }
     commit_if_any(session, batch)?;
+    SignedHold::sign_rests(
+        depot,
+        &held.iter().map(|it| it.id).collect(),
+        &rejections_over(evidence, &held)?,
+    )?;
     FreshStarts::after(last.into_iter().map(|(id, _)| id), depot.now()).store(depot)?;
     Ok(held.iter().map(|it| it.id).collect())
 }

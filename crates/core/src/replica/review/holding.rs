@@ -188,8 +188,7 @@ impl<'a> Reviewer<'a> {
         }
         let (mut decided, mut run) = (Vec::new(), Vec::new());
         for &held in own {
-            let is_decided =
-                APPROVED.has(evidence.sight.session, &held.id)? || self.is_vouched(held.id, all)?;
+            let is_decided = self.is_approved(held.id, rejections)? || self.is_vouched(held.id, all)?;
             if is_decided { &mut decided } else { &mut run }.push(held);
         }
         let mut limits = Limits { policy, is_named, merged: BTreeMap::new() };
@@ -239,7 +238,7 @@ impl<'a> Reviewer<'a> {
         for (hold, attention) in
             self.evidence.signed_holds(&*self.replica.roster(session)?, own, rejections)?
         {
-            if APPROVED.has(session, &hold.commit)? {
+            if self.is_approved(hold.commit, rejections)? {
                 continue;
             } else if !self.is_vouched(hold.commit, all)? {
                 verdict.holds.entry(hold.commit).or_insert(hold);
@@ -283,6 +282,14 @@ impl<'a> Reviewer<'a> {
             verdict.holds.insert(commit, Hold { commit, author: author.into(), reason });
         }
         Ok(())
+    }
+
+    /// Whether an operator has accepted what the `rejections` leave of the commit.
+    fn is_approved(&self, id: CommitId, rejections: &[Rejection]) -> Result<bool> {
+        let session = self.evidence.sight.session;
+        Ok(APPROVED.has(session, &id)?
+            || !rejections.is_empty()
+                && SignedHold::is_rest_accepted(&*self.replica.roster(session)?, id, rejections))
     }
 
     fn is_vouched(&self, id: CommitId, all: &Candidates) -> Result<bool> {

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use larch_history::{CommitId, HeldCommit};
-use larch_records::encoding::{decode, encode};
+use larch_records::encoding::{decode, digest, encode};
 use larch_store::Session;
+use larch_tree::Hash;
 use larch_trust::{Audience, Kind, Roster, Topic, Weight};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,9 @@ pub enum SignedHold {
     Unbarred,
     /// It is a rejection, and has uncovered a slip in work that another depot had let through.
     Uncovers,
+    /// An operator has accepted what the rejections with that digest leave of it, but it waits for a commit that one of them
+    /// names too. No ledger will tell of that, so a depot that has just those rejections takes it as accepted.
+    AcceptedRest(Hash),
 }
 
 impl SignedHold {
@@ -56,7 +60,13 @@ impl SignedHold {
     fn about(roster: &Roster, commit: CommitId) -> Vec<SignedHold> {
         let counts = |(hold, weight): &(SignedHold, Weight)| {
             *weight == Weight::Sound
-                || !matches!(hold, SignedHold::Released | SignedHold::Accepted | SignedHold::Unbarred)
+                || !matches!(
+                    hold,
+                    SignedHold::Released
+                        | SignedHold::Accepted
+                        | SignedHold::Unbarred
+                        | SignedHold::AcceptedRest(_)
+                )
         };
         open_values(roster, &SignedHold::topic(commit))
             .into_iter()
@@ -123,6 +133,29 @@ impl SignedHold {
         Decider::at(depot, |_, decider| {
             due.iter().try_for_each(|&(id, to)| decider.add(SignedHold::topic(id), to, &SignedHold::Accepted))
         })
+    }
+
+    /// Signs the acceptance of those `accepted` commits that one of the `rejections` ties to another.
+    pub(super) fn sign_rests(
+        depot: &Replica,
+        accepted: &BTreeSet<CommitId>,
+        rejections: &[Rejection],
+    ) -> Result<()> {
+        let tying = rejections.iter().filter(|it| !it.targets.is_subset(accepted));
+        let tied = BTreeSet::from_iter(tying.flat_map(|it| it.targets.intersection(accepted)));
+        let signed = tied.into_iter().map(|&id| (id, SignedHold::accepted_rest(id, rejections)));
+        SignedHold::add_all(depot, &signed.collect_vec())
+    }
+
+    pub(super) fn is_rest_accepted(roster: &Roster, commit: CommitId, rejections: &[Rejection]) -> bool {
+        rejections.iter().any(|it| it.targets.contains(&commit))
+            && SignedHold::about(roster, commit).contains(&SignedHold::accepted_rest(commit, rejections))
+    }
+
+    fn accepted_rest(commit: CommitId, rejections: &[Rejection]) -> SignedHold {
+        let naming = rejections.iter().filter(|it| it.targets.contains(&commit));
+        let naming = BTreeSet::from_iter(naming.map(|it| (it.held.id, it.is_in_force)));
+        SignedHold::AcceptedRest(digest("larch accepted rest", &naming))
     }
 
     pub(super) fn is_accepted(roster: &Roster, commit: CommitId) -> bool {
