@@ -20,23 +20,34 @@ The others were older. Each was shrunk to its fewest steps, and replayed with ev
 
 | Cause | Seeds |
 |---|---|
-| [A file's change passed for one on record](L3200-a-files-change-passed-for-one-on-record.md) | 711062, 800300, 801532, 810339 |
+| [A file's change passed for one on record](L3200-a-files-change-passed-for-one-on-record.md) | 711062, 800300, 801532, 810339, 815373, 840980, 851894 |
 | [A van's revert hid a conflict](L3201-a-vans-revert-hid-a-conflict-over-a-lot.md) | 711686, 713177 |
 | [A revert missed a resolution](L3202-a-revert-missed-a-resolution-that-left-no-trace.md) | 712206, 802750 |
 | [A revived split brought back reverted edits](L3203-a-revived-split-brought-back-reverted-edits.md) | 713514, 800039 |
-| [A ruling took a record for another lot's](L3204-a-ruling-took-a-record-for-another-lots.md) | 714923, 802476 |
+| [A ruling took a record for another lot's](L3204-a-ruling-took-a-record-for-another-lots.md) | 714923, 802476, 850261, 860589, 861527, 8321051 |
 | [A split outlived a deletion that was in conflict](L3205-a-split-outlived-a-deletion-that-was-in-conflict.md) | 802643, 811884 |
+| [A van gave an absence to the wrong lot](L3207-a-van-gave-an-absence-to-the-wrong-lot.md) | 831262 and 831910, with `--vans-resolve` |
+| A file's deletion equalled a side of a conflict, and made no write | 713871 |
 
-In seed 714026 no side shows the deletion, since the new lot has replaced it. The first try only had `resolve` say that it drops the deletion, which satisfied the judge and mended nothing. Choosing against the new lot now puts the lineage in conflict, between the deletion and the change or its revert. A van cannot see such a deletion: see the table below.
+In seed 714026 no side shows the deletion, since the new lot has replaced it. The first try only had `resolve` say that it drops the deletion, which satisfied the judge and mended nothing. Choosing against the new lot now puts the lineage in conflict, between the deletion and the change or its revert.
 
 ## Open
 
-| Seeds | Cause |
-|---|---|
-| 713029 | Without outlines, nothing tells a row that was drawn under a deleted lot's number from one that a script wrote again. It is saved as an edit |
-| 713871, 800680 | A file's edit or split that the branch shows already makes no write, so it goes when the other work is reverted |
-| 810872 | Against a split, each side is the record as its author wrote it. A check-in's record can carry a field that has since been reverted |
+These were traced, and no fix was built.
 
-Seeds 804376, 804930, 810403 and 810457 are the judge's mistakes. The office chose against an edit, and the side that it kept had the same value in that field. The judge then wants the edit on the other pieces too.
+| Seeds | Cause | What a fix needs |
+|---|---|---|
+| 713029, 862896 | A file deletes a lot and draws another under its number. That is saved as one edit. Without outlines, by field, it takes in other crews' edits of the first lot. With them, dropping the new lot also drops the deletion | A lineage for the new lot. But without outlines nothing tells it from a row that a script wrote again |
+| 831592, with `--vans-resolve` | The same by `delete` and `put`, against a split. A van that drops the new lot cannot see the deletion | Refusing on a van, which would refuse ordinary conflicts too |
+| 800680 | A file makes the very split that the branch has already. It makes no write, so it goes when the other is reverted | A commit that restates all the split's keys |
+| 841248 | A file's deletion agrees with another crew's, which is then reverted. A sale that the file had not seen does not come back as a side | The agreeing write must replace only what the file showed |
+| 810872, 863189 | Against a split, each side is the record as its author saved it. A check-in's record can carry a field that has since been reverted | Merging each lot's writes by themselves |
+
+## What the judge also counts
+
+- A file that replaces a value which was saved again, as by a revert and a pick: seeds 801177, 803392, 861681 and 862082. That is a known issue of files.
+- A revert that leaves a put-back and says so (810504), and a chosen change that stands with the join that it rests on (842026). The reference describes both.
+- A choice against an edit, where the kept side has the same value in that field or spells it as overruled. The judge then wants the edit too: seeds 804376, 804930, 810403, 810457, 820523, 840545, 841396 and 851967.
+- Two orders in which the story reverts different commits: seed 840698.
 
 **Test.** `test_stories_that_once_ended_wrong`, and for the open ones [a script](../../checks/open_bugs/rare-stories-of-splits-lose-land.sh) that is expected to fail.

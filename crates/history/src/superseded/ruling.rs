@@ -404,12 +404,16 @@ impl Decision<'_> {
         }
     }
 
-    /// Whether a change that falls now may have deleted a lot that its rival has moved.
+    /// Whether a change that falls now may have deleted a lot that its rival has moved, or whose maker has fallen.
     fn drops_a_deletion_of(&self, key: &str) -> bool {
         let family = &self.after;
         let mut losers =
             family.at(key).filter(|it| self.has_just_fallen(it) && it.folded.deleted.contains(key));
-        losers.any(|loser| family.enders(key, &family.use_before(loser, key)).any(|it| family.stands(it)))
+        losers.any(|loser| {
+            let found = family.use_before(loser, key);
+            family.enders(key, &found).any(|it| family.stands(it))
+                || family.maker(&found).is_some_and(|it| !family.stands(it))
+        })
     }
 
     /// Whether a change that falls now had found the key otherwise than the rival that stands, or than it was made.

@@ -17,7 +17,8 @@ use crate::past::{self, Past};
 use crate::reader::KeyReader;
 use crate::settle::{Act, Kind};
 use crate::{
-    BranchHead, CommitId, HeldCommit, Mark, Result, Side, Sight, State, Update, Writers, is_on_a_depot,
+    BranchHead, Change, CommitId, HeldCommit, Mark, Result, Side, Sight, State, Update, Version, Writers,
+    is_on_a_depot,
 };
 
 /// Answers for one branch.
@@ -261,12 +262,13 @@ impl<'a> Uses<'a> {
     pub(super) fn before_the_revert_of(&self, change: &String, key: &str) -> Result<Option<Option<Bytes>>> {
         let acts = if self.is_on_a_depot { self.acts(&key.to_owned().into())? } else { Vec::new() };
         let mut makers = Vec::new();
+        let lists_it = |version: Version| -> Result<bool> {
+            let lineage = version.state(self.sight.session, &lineage_key(key))?;
+            Ok(lineage.values().any(|it| Lineage::read(it.as_ref()).ids().contains(change)))
+        };
         for act in acts.iter().filter(|act| act.lot.has_lineage) {
-            let left =
-                self.sight.commit(act.id)?.change.after.state(self.sight.session, &lineage_key(key))?;
-            makers.extend(
-                left.values().any(|it| Lineage::read(it.as_ref()).ids().contains(change)).then_some(act.id),
-            );
+            let Change { before, after } = self.sight.commit(act.id)?.change;
+            makers.extend((lists_it(after)? && !lists_it(before)?).then_some(act.id));
         }
         let is_a_revert = |act: &&Act| act.kind == Kind::Withdraw && act.lot.takes_a_use_back;
         let revert =
