@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use larch_net::{BACKGROUND, Caller};
+use larch_net::Caller;
 use larch_transfer::parcels::PIECE;
 use tokio::time::{Instant, sleep};
 use tracing_mutex::parkinglot::Mutex;
 
 use crate::Result;
-use crate::sync::waiting::answers::cargo_from;
+use crate::sync::waiting::answers::edits_from;
 
 const FEWEST: usize = 3;
 const MOST: usize = 192;
@@ -131,7 +131,7 @@ impl Window {
 
     /// The link sends edits first by itself. But a full uplink would also hold up the requests for those that come down.
     fn are_edits_arriving(&self, link: &Caller) -> bool {
-        let (mut state, cargo) = (self.state.lock(), cargo_from(link) - link.answered_bytes(BACKGROUND));
+        let (mut state, cargo) = (self.state.lock(), edits_from(link));
         let (looked, before, were_arriving) = *state.edits.get_or_insert((Instant::now(), cargo, false));
         if looked.elapsed() < LOOK_EVERY {
             return were_arriving;

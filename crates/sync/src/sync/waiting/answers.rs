@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use larch_net::{CHANNELS, Caller};
+use larch_net::{BACKGROUND, CHANNELS, Caller};
 use tokio::time::{Instant, sleep};
 
 use crate::sync::link::message::CONTROL;
@@ -56,7 +56,15 @@ impl Calls {
 
 /// The bytes of pieces, commits and trees that this end has asked for and got.
 pub fn cargo_from(caller: &Caller) -> u64 {
-    (0..CHANNELS).filter(|&channel| channel != CONTROL).map(|channel| caller.answered_bytes(channel)).sum()
+    edits_from(caller) + caller.answered_bytes(BACKGROUND)
+}
+
+/// The same without attachments. It is no difference of two readings, since answers arrive between them.
+pub fn edits_from(caller: &Caller) -> u64 {
+    (0..CHANNELS)
+        .filter(|channel| ![CONTROL, BACKGROUND].contains(channel))
+        .map(|channel| caller.answered_bytes(channel))
+        .sum()
 }
 
 /// Ends when patience runs out.
