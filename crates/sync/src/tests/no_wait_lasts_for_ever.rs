@@ -10,9 +10,11 @@ use larch_records::encoding::encode;
 use larch_store::MemoryDisk;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::a_stream_is_only_a_head_start::is_level;
 use super::messages::hello;
 use super::support::*;
 use crate::sync::link::message::{Hello, News, Notice, PROTOCOL, tell};
+use crate::sync::waiting::fitness::Fitness;
 use crate::sync::{CloneOptions, Event, Link, Node, ServeOptions, clone_over};
 use crate::tables::HEAD;
 use crate::{Edit, Environment, Replica, Role};
@@ -197,6 +199,67 @@ fn a_van_stays_with_a_depot_that_is_busy_making_its_step() {
         assert_eq!(dials.load(Relaxed), 1);
         within(40, linked, || has(&second, "mine") && has(&van, "theirs")).await;
     });
+}
+
+#[test]
+fn a_van_finishes_its_download_at_an_overloaded_depot() {
+    let fleet = Fleet::with_keys(10).without_review();
+    let [van, crew] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    home(&crew).save((10..3000).map(|n| Edit::put(key(n), noise(n, 100)))).unwrap();
+    fleet.sync(&crew);
+    let (first, second) = (fleet.depot.clone(), fleet.join("depot-2", Role::Depot));
+    drop(fleet.served);
+    van.set_link_rate("80kbit".parse().unwrap()).unwrap();
+    simulate(async {
+        let (node, sound) = (running(&van), running(&second));
+        let has_stayed = || node.peer_statuses().iter().any(|peer| peer.name == "depot-1");
+        let linked = node.keep_linked(2, async |number| {
+            Ok(if number == 0 { link_to_overloaded(&van, &first) } else { link_to(&van, &sound) })
+        });
+        let mut linked = std::pin::pin!(linked);
+        timeout(Duration::from_secs(20), &mut linked).await.unwrap_err();
+        assert!(has_stayed() && !is_level(&van, &first));
+        within(60, linked, || is_level(&van, &first) && !has_stayed()).await;
+    });
+}
+
+/// Some seconds into the link, the depot says so, and sends nothing for a moment.
+fn link_to_overloaded(from: &Replica, to: &Replica) -> Link {
+    let [(near, mut inward), (mut onward, far)] = [(); 2].map(|()| tokio::io::duplex(1 << 10));
+    let (node, far) = (Node::new(to, Arc::new(drop)).unwrap(), Link::over(far, from.key()));
+    let (caller, head) = (far.caller.clone(), HEAD.get(&to.session().unwrap(), &()).unwrap());
+    tokio::spawn(async move { node.converse(far).await });
+    tokio::spawn(async move {
+        let mut relay = std::pin::pin!(tokio::io::copy_bidirectional(&mut inward, &mut onward));
+        timeout(Duration::from_secs(5), &mut relay).await.unwrap_err();
+        let news = News { head, fitness: Some(Fitness::Overloaded), ..News::default() };
+        tell(&caller, &Notice::News(Box::new(news)));
+        timeout(Duration::from_secs(5), &mut relay).await.unwrap_err();
+        sleep(Duration::from_millis(2500)).await;
+        relay.await
+    });
+    Link::over(near, to.key())
+}
+
+#[test]
+fn a_depot_that_starts_in_a_crowd_waits_a_while_for_the_other_depots() {
+    for (callers, merges_at_once) in [(1, true), (40, false)] {
+        let fleet = Fleet::with_keys(10);
+        let vans = Vec::from_iter((0..callers).map(|number| fleet.van(&format!("van-{number}"))));
+        fleet.join("depot-2", Role::Depot);
+        commit_edit(&home(&vans[0]), Edit::put("mine", "1"));
+        drop(fleet.served);
+        simulate(async {
+            let depot = running(&fleet.depot);
+            for van in &vans {
+                let (node, link) = (Node::new(van, Arc::new(drop)).unwrap(), link_to(van, &depot));
+                tokio::spawn(async move { node.converse(link).await });
+            }
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(has(&fleet.depot, "mine"), merges_at_once);
+            within(5, std::future::pending(), || has(&fleet.depot, "mine")).await;
+        });
+    }
 }
 
 #[test]

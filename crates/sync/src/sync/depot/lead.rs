@@ -45,6 +45,7 @@ const STAGGER: Duration = Duration::from_secs(4);
 const LONGEST_STARVED: Duration = Duration::from_secs(40);
 const REVIEW_AFTER: Duration = Duration::from_secs(1);
 const LINKS_OPEN: Duration = Duration::from_secs(3);
+const CROWD_OF_CALLERS: usize = 32;
 
 /// Where a depot's next step comes from.
 enum Turn {
@@ -238,10 +239,19 @@ impl Depot {
     }
 
     /// A depot that has just started would lead itself, and fork the chain, if it merged before its links opened.
+    /// While a crowd is calling, the other depots' calls may be queued behind it.
     async fn wait_for_other_depots(&self) {
         let is_in_touch = |view: &View| view.roster.depots().nth(1).is_none() || !self.depots().is_empty();
-        let waiting = self.until(None, |view| (is_in_touch(view) || self.is_hurried()).then_some(()));
-        timeout_at(Instant::now() + LINKS_OPEN, waiting).await.ok();
+        let links = || self.peers().len() + self.slicing.linked_devices().len();
+        let latest = Instant::now() + Awaited::Step.limit();
+        loop {
+            let before = links();
+            let waiting = self.until(None, |view| (is_in_touch(view) || self.is_hurried()).then_some(()));
+            let is_over = timeout_at(latest.min(Instant::now() + LINKS_OPEN), waiting).await.is_ok();
+            if is_over || links() < before + CROWD_OF_CALLERS {
+                return;
+            }
+        }
     }
 
     async fn wait_for_turn(&self, starved: &mut Starved, merging: &mut Option<Merging<'_>>) -> Turn {

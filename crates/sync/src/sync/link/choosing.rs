@@ -268,6 +268,11 @@ impl Van {
         breaks.note(address, &alternatives.list(), Break { carried, was_silent })
     }
 
+    /// Steps in hand cost an overloaded depot little to send, and another depot may not have them.
+    fn may_finish_despite(&self, fitness: Fitness) -> bool {
+        fitness == Fitness::Overloaded && self.follower().has_steps()
+    }
+
     fn complaint(&self, depot: &Peer) -> Option<Owed> {
         let (fitness, is_silent) = {
             let conduct = &depot.state().conduct;
@@ -275,7 +280,7 @@ impl Van {
         };
         if is_silent {
             Some(Owed::SignOfLife)
-        } else if fitness >= Fitness::Lagging {
+        } else if fitness >= Fitness::Lagging && !self.may_finish_despite(fitness) {
             Some(Owed::Fitness(fitness))
         } else if depot.is_a_last_resort() {
             Some(Owed::WayToDepot)
@@ -406,7 +411,9 @@ impl Van {
                     return own_lacks;
                 }
             }
-            let is_fitter = fitness(rival) < fitness(own) && fitness(own) > Fitness::Busy;
+            let is_fitter = fitness(rival) < fitness(own)
+                && fitness(own) > Fitness::Busy
+                && !self.may_finish_despite(fitness(own));
             let owns = own.state().commits();
             if does_more || stays_apart || owns < commits || is_fitter && owns <= rival.state().commits() {
                 return !has_stopped(rival);
