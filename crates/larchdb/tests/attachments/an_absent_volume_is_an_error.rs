@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use larchdb::bundle::Scope;
-use larchdb::{Error, Replica, Role};
+use larchdb::{Error, Goal, Replica, Role};
 
 use crate::cli_support::Scratch;
 use crate::support::members::bundle;
@@ -194,6 +194,16 @@ fn a_van_forgets_no_file_while_its_volume_is_away() {
     away.mount();
     van.sync(&served.address).unwrap();
     assert!(has(&restored, &photo) && status(&van).damaged == 0);
+}
+
+#[test]
+fn a_wait_names_the_volume_and_calls_no_file_damaged() {
+    let fleet = Fleet::with_keys(1);
+    let van = fleet.van("van");
+    attach(&van, "photo", 1);
+    let _away = unmount(&van);
+    let _serving = serve(&van, &[&fleet.served.address]);
+    assert!(is_away(van.wait(Goal::Delivered, None)));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use larch_attachments::Id;
 use larch_records::AttachmentCount;
 use larch_store::Session;
 
+use super::volume::Volume;
 use super::{Attachments, Holding, Place, Source, Summary};
 use crate::Result;
 use crate::tables::{DAMAGED_ATTACHMENTS, OWED_ATTACHMENTS};
@@ -140,6 +141,7 @@ impl Attachments<'_> {
         let Some(&first) = damaged.first() else { return Ok(true) };
         // In any doubt it is needed.
         match self.0.snapshot(self.0.default_branch())?.names_one_of(&damaged).unwrap_or(Some(first)) {
+            Some(_) if self.volume()? == Volume::Away => Err(self.away()),
             Some(id) => Err(larch_attachments::Error::Damaged(id).into()),
             None => Ok(true),
         }
