@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::review::HeardHolds;
 use super::transfers::OwnWork;
 use super::{Replica, Unconfirmed, current, retained};
-use crate::tables::{FUTILE_WAIT, RECEIPTED, TICKETS, plain_record};
+use crate::tables::{FUTILE_WAIT, RECEIPTED, TICKETS, WAIT_RESTARTS, plain_record};
 use crate::{Error, Result, tables};
 
 crate::tables::own_tables!();
@@ -100,8 +100,6 @@ pub struct Wait {
     replica: Replica,
     goal: Goal,
     attempt: Mutex<Attempt>,
-    /// How many waits for any goal had begun, with this one.
-    number: u64,
     excuses_local: bool,
     /// Whether it goes on until nothing would be lost with this disk.
     covers_the_disk: bool,
@@ -110,10 +108,22 @@ pub struct Wait {
 
 struct Attempt {
     ticket: u64,
+    /// How many waits for any goal had begun, with this one.
+    number: u64,
+    restarts: u64,
     taken: Instant,
     /// How many tickets the wait has taken for the crew's own work.
     count: u32,
     has_left_newer_work: bool,
+}
+
+impl Attempt {
+    fn begin(replica: &Replica, goal: Goal) -> Result<Attempt> {
+        let restarts = replica.wait_restarts()?;
+        let tickets = replica.take_ticket(goal)?;
+        let (ticket, number) = (tickets.0[goal as usize].taken, tickets.taken());
+        Ok(Attempt { ticket, number, restarts, taken: Instant::now(), count: 1, has_left_newer_work: false })
+    }
 }
 
 impl Wait {
@@ -178,7 +188,13 @@ impl Wait {
 
     fn is_over(&self) -> Result<bool> {
         let mut attempt = self.attempt.lock();
-        if !self.is_closed(attempt.ticket)? || !self.replica.attachments().are_delivered(self.number)? {
+        let is_answered =
+            self.is_closed(attempt.ticket)? && self.replica.attachments().are_delivered(attempt.number)?;
+        // Read after the answers, since a restart is stored before any answer that follows it.
+        if self.replica.wait_restarts()? != attempt.restarts {
+            *attempt = Attempt::begin(&self.replica, self.goal)?;
+            return Ok(false);
+        } else if !is_answered {
             return Ok(false);
         }
         // The receipt is for what a rescue left on the branch.
@@ -242,22 +258,27 @@ impl Replica {
         if self.duties().merges {
             return Err(Error::Invalid("only a van waits for a depot, and this is a depot".into()));
         }
-        let tickets = self.take_ticket(goal)?;
-        let ticket = tickets.0[goal as usize].taken;
         Ok(Wait {
             replica: self.clone(),
             goal,
-            attempt: Mutex::new(Attempt {
-                ticket,
-                taken: Instant::now(),
-                count: 1,
-                has_left_newer_work: false,
-            }),
-            number: tickets.taken(),
+            attempt: Mutex::new(Attempt::begin(self, goal)?),
             excuses_local: false,
             covers_the_disk: goal == Goal::Delivered,
             began: Instant::now(),
         })
+    }
+
+    /// Has the waits that are under way disregard all that depots have answered so far.
+    #[doc(hidden)]
+    pub fn restart_waits(&self) -> Result<()> {
+        if Tickets::read(&self.session()?)?.taken() > 0 {
+            self.despite_full_disk(|| self.update_record(WAIT_RESTARTS.writable(), |it| *it += 1))?;
+        }
+        Ok(())
+    }
+
+    fn wait_restarts(&self) -> Result<u64> {
+        Ok(WAIT_RESTARTS.get(&self.session()?, &())?.unwrap_or(0))
     }
 
     fn take_ticket(&self, goal: Goal) -> Result<Tickets> {

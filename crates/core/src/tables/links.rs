@@ -23,6 +23,8 @@ schema! {
     [replica::wait]
     /// The waits that have begun and ended.
     TICKETS = "waits", () => Tickets, Derived;
+    /// How often the waits that were under way have had to begin again.
+    WAIT_RESTARTS = "wait-restarts", () => u64, Derived;
     /// What the last receipt for a wait covered. Larch 0.4.0 may have left `receipted-commits`, which nothing reads.
     RECEIPTED = "last-receipt", () => Receipted, Derived;
 

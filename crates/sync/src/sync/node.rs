@@ -27,6 +27,7 @@ use crate::sync::commits::packing::Requests;
 use crate::sync::commits::recipes::Recipes;
 use crate::sync::device::Slicing;
 use crate::sync::link::addresses::{Addresses, Listening};
+use crate::sync::link::depot_runs::DepotRuns;
 use crate::sync::link::peer::{Failure, Peer, PeerState, PeerStatus};
 use crate::sync::report::health::Troubles;
 use crate::sync::report::recent_work::RecentWork;
@@ -85,6 +86,7 @@ pub struct Shared {
     /// Whether this is a copy of a depot that will be deleted after its sync, so that nobody may count on what it takes.
     pub(super) is_passing_copy: std::sync::atomic::AtomicBool,
     pub(super) cache_check: super::attachments::CacheCheck,
+    pub(super) depot_runs: DepotRuns,
     pub(super) vitals: Vitals,
     pub(super) sightings: Mutex<Sightings>,
     pub(super) recent_work: Mutex<RecentWork>,
@@ -160,6 +162,7 @@ impl Node {
             searching_for_damage: Default::default(),
             is_passing_copy: false.into(),
             cache_check: Default::default(),
+            depot_runs: DepotRuns::new(u64::from_le_bytes(seed)),
             vitals: Vitals::default(),
             sightings: Mutex::new(if is_brief { Sightings::default() } else { Sightings::read(replica)? }),
             recent_work: Mutex::default(),

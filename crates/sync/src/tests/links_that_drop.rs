@@ -12,11 +12,12 @@ use itertools::Itertools;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, ReadBuf, ReadHalf, WriteHalf};
 use tokio::time::{Instant, sleep};
 
+use super::a_stream_is_only_a_head_start::link;
 use super::no_wait_lasts_for_ever::{link_to, running, simulate};
 use super::support::*;
 use super::work_finds_its_way_home::{holds_within, stay_linked};
 use crate::sync::{CloneOptions, Link, Node};
-use crate::{Edit, Error, KeyRange, Replica, Role};
+use crate::{Edit, Error, Goal, KeyRange, Replica, Role};
 
 const BYTES_A_SECOND: u32 = 250_000;
 const HANDSHAKE: Duration = Duration::from_millis(100);
@@ -551,6 +552,33 @@ fn a_cache_whose_ids_outlast_a_link_holds_up_neither_a_new_photo_nor_a_wait() {
         sleep(Duration::from_secs(30)).await;
         assert!(paths[0].links.load(Relaxed) < 10, "{:?}", paths[0].links);
     });
+}
+
+#[test]
+fn a_wait_keeps_its_answers_across_a_cut_and_not_across_a_restore() {
+    for is_restored in [false, true] {
+        let fleet = Fleet::with_keys(0);
+        let (van, backup) = (fleet.van("van-1"), fleet.dir.path().join("backup"));
+        fleet.depot.back_up(&backup).unwrap();
+        commit_edit(&home(&van), Edit::put("lot", "orchard"));
+        drop(fleet.served);
+        simulate(async {
+            let (node, depot) = (running(&van), running(&fleet.depot));
+            let first = link(&node, &depot);
+            sleep(Duration::from_secs(5)).await;
+            let wait = van.start_wait(Goal::Delivered).unwrap();
+            sleep(Duration::from_secs(5)).await;
+            first.abort();
+            let depot = if is_restored { running(&Replica::open(&backup).unwrap()) } else { depot };
+            let second = link(&node, &depot);
+            sleep(Duration::from_secs(1)).await;
+            second.abort();
+            assert_eq!(wait.at_most(Duration::ZERO).unwrap(), !is_restored);
+            stay_linked(&node, &depot);
+            assert!(holds_within(60, || wait.at_most(Duration::ZERO).unwrap()).await);
+            assert!(holds_within(30, || has(depot.replica(), "lot")).await);
+        });
+    }
 }
 
 #[test]

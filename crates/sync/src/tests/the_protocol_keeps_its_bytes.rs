@@ -146,7 +146,7 @@ fn news() -> News {
 /// Real messages of the stored fleet, and then messages in which every field is filled.
 fn messages() -> BTreeMap<String, Bytes> {
     let fleet = thaw();
-    let profile = filled!(Profile { is_device, attachments, version });
+    let profile = filled!(Profile { is_device, attachments, version, run });
     let hello = filled!(Hello {
         facts, ruling, clock, is_brief, ruling_keys, keepsake;
         certificate: hello(&fleet.van).certificate, profile: profile

@@ -57,13 +57,14 @@ impl Node {
     }
 
     /// The last word on a peer, which has to wait for its facts.
-    async fn let_in(&self, peer: &Peer) -> Result<()> {
-        let theirs = peer.certificate.clone();
+    async fn let_in(&self, peer: &Arc<Peer>) -> Result<()> {
+        let judged = peer.clone();
         let judge = move |node: &Node| {
-            let replica = &node.replica;
-            replica.vet(&theirs)?;
+            let (replica, theirs) = (&node.replica, &judged.certificate);
+            replica.vet(theirs)?;
+            node.note_run_of(&judged);
             let is_held_off = replica.is_held(&replica.session()?)?;
-            Ok((is_held_off, if is_held_off { None } else { replica.renew(&theirs)? }))
+            Ok((is_held_off, if is_held_off { None } else { replica.renew(theirs)? }))
         };
         let (is_held_off, renewed) = self.write(judge).await?;
         if is_held_off {
@@ -111,6 +112,7 @@ impl Node {
         } else {
             AttachmentStock::Empty
         };
+        let run = if self.replica.is_depot() { self.depot_runs.own } else { 0 };
         let hello = Hello {
             certificate: identity.certificate.clone(),
             facts,
@@ -119,7 +121,7 @@ impl Node {
             keepsake,
             clock,
             is_brief: self.is_brief,
-            profile: Profile { is_device, attachments, version: env!("CARGO_PKG_VERSION").into() },
+            profile: Profile { is_device, attachments, version: env!("CARGO_PKG_VERSION").into(), run },
         };
         tell(&link.caller, &Notice::Hello(PROTOCOL, encode(&hello)));
 

@@ -106,6 +106,8 @@ tagged! {
         2 => attachments: AttachmentStock,
         /// Its version of Larch. That is for operators, and nothing relies on it.
         3 => version: String,
+        /// From a depot: a number that changes whenever its server starts.
+        4 => run: u64,
     }
 }
 

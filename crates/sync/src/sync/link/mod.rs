@@ -6,6 +6,7 @@ pub(super) mod answer;
 mod breaks;
 mod choosing;
 pub(super) mod conversation;
+pub(super) mod depot_runs;
 pub(super) mod dialling;
 pub(crate) mod directions;
 pub(super) mod errands;
