@@ -192,6 +192,7 @@ fn a_conflict_with_a_huge_label_still_travels_in_a_step() {
         from.write_bundle(&scope, &mut file).map(|_| file).unwrap()
     };
     fleet.depot.apply_bundle(&bundle(&rogue, Scope::Commits)[..]).unwrap();
+    fleet.depot.accept(&[fleet.depot.status().unwrap().held[0].commit]).unwrap();
     assert_eq!(main_of(&fleet.depot).conflict_count(), 1);
 
     let asked = Bundle::read(&bundle(&unlinked, Scope::Commits)[..]).unwrap();
