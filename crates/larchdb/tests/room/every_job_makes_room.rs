@@ -25,7 +25,7 @@ fn write_mib(replica: &Replica, seed: usize, mib: usize) {
     home(replica).save((0..mib).map(|n| Edit::put(key(n), noise(seed * 100 + n, MIB)))).unwrap();
 }
 
-fn device_on(fleet: &Fleet, disk: &MemoryDisk) -> Replica {
+pub fn device_on(fleet: &Fleet, disk: &MemoryDisk) -> Replica {
     let environment = Environment { disk: Arc::new(disk.clone()), ..Environment::default() };
     let (invitation, only) =
         (fleet.depot.invite("tablet", Role::Van).unwrap(), KeyRange::prefix(b"parcel/").into());

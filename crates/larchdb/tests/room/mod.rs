@@ -1,6 +1,7 @@
 //! Limits on disk and memory.
 
 mod a_depot_keeps_no_file_for_a_small_commit;
+mod a_full_device_frees_itself;
 mod a_slow_download_outlasts_collections;
 mod conflicts_fit_in_memory;
 mod every_job_makes_room;

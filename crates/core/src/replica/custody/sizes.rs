@@ -23,11 +23,13 @@ const KEYS_PER_LEAF: u64 = 32;
 
 /// An estimate, from a sample and before compression. What mainline shares is left out, and no large value is loaded.
 pub(super) fn bytes_of(session: &Session, id: CommitId) -> Result<u64> {
+    bytes_beside(session, id, current(session)?.mainline.version.contents)
+}
+
+fn bytes_beside(session: &Session, id: CommitId, kept: Tree) -> Result<u64> {
     let Some(mut held) = COMMITS.get(session, &id)? else { return Ok(0) };
-    let (mainline, is_bulk) = (current(session)?.mainline.version.contents, held.commit.bulk);
-    let saves = bytes_of_saves(session, &held);
-    let trees =
-        held.change.trees_mut().map(|tree| unshared_bytes(session, (*tree, SAMPLES), mainline, is_bulk));
+    let (saves, is_bulk) = (bytes_of_saves(session, &held), held.commit.bulk);
+    let trees = held.change.trees_mut().map(|tree| unshared_bytes(session, (*tree, SAMPLES), kept, is_bulk));
     Ok(BYTES_PER_COMMIT + unless_damaged(trees.chain([saves]).sum())?.unwrap_or(0))
 }
 
@@ -36,12 +38,8 @@ impl super::Holdings<'_> {
     /// values. With no ledger, whether any mainline could.
     pub fn has_large_saves_in(self, session: &Session, ledger: Option<Ledger>) -> Result<bool> {
         let now = self.0.session()?;
-        let mut needed = BTreeSet::from_iter(INBOX.keys(&now)?);
-        if let Some(head) = BRANCHES.get(&now, &self.0.default_branch().into())? {
-            needed.extend(head.pending(&now, &[])?);
-        }
         let mut bytes = 0;
-        for id in needed {
+        for id in self.needed_until_merged(&now)? {
             if ledger.map_or(Ok(true), |it| it.has_merged(session, id))?
                 && let Some(held) = COMMITS.get(&now, &id)?
             {
@@ -49,6 +47,25 @@ impl super::Holdings<'_> {
             }
         }
         Ok(bytes > limits().negligible_copies)
+    }
+
+    /// The same for a device's slice, which says what `is_merged`. A few later commits can outweigh a whole slice, so
+    /// the values that they replaced count too.
+    pub fn has_large_commits_among(self, is_merged: impl Fn(&CommitId) -> bool) -> Result<bool> {
+        let (session, mut bytes) = (self.0.session()?, 0);
+        let shown = BRANCHES.get(&session, &self.0.default_branch().into())?.unwrap_or_default().working;
+        for id in self.needed_until_merged(&session)?.into_iter().filter(is_merged) {
+            bytes += bytes_beside(&session, id, shown.contents)?;
+        }
+        Ok(bytes > limits().negligible_copies)
+    }
+
+    fn needed_until_merged(self, session: &Session) -> Result<BTreeSet<CommitId>> {
+        let mut needed = BTreeSet::from_iter(INBOX.keys(session)?);
+        if let Some(head) = BRANCHES.get(session, &self.0.default_branch().into())? {
+            needed.extend(head.pending(session, &[])?);
+        }
+        Ok(needed)
     }
 }
 

@@ -95,6 +95,9 @@ impl Device {
                 Err(error) = self.keep_up_with(server) => error,
                 Err(error) = self.confirm_through(server) => error,
             };
+            if error.is_full_disk() && server.is_depot() && self.free_commits(server).await {
+                return Ok(());
+            }
             if error.is_own_fault() {
                 return Err(error);
             }

@@ -42,8 +42,8 @@ pub struct Delivered {
 }
 
 impl Device {
-    /// On a full disk: hands the device's work over, and takes no slice. Says what has become of that work.
-    pub(in crate::sync) async fn only_deliver(&self, link: Link) -> Result<String> {
+    /// On a full disk: hands the device's work over, and says what has become of that work, and whether its commits can now go.
+    pub(in crate::sync) async fn only_deliver(&self, link: Link) -> Result<(String, bool)> {
         let borrow = || self.work(|device| device.replica.store().borrow_reserve());
         let room = borrow().await?;
         self.visit(link, async |server| {
@@ -51,25 +51,31 @@ impl Device {
             // Sealing may have to collect, which needs the reserve. Earlier commits can go even if it fails.
             drop(room);
             let sealed = self.write_branch(|device, turn| device.replica.seal_on_full_disk(turn)).await;
-            let (_room, standing) = (borrow().await?, self.standing().await?);
+            let (room, standing) = (borrow().await?, self.standing().await?);
             // With no slice, it cannot tell whether a depot has lost some of its merged commits.
             let (from, is_depot, name) = (standing.clone(), server.is_depot(), server.name());
             let commits =
                 self.work(move |_| if is_depot { from.all_sent() } else { Ok(from.outgoing.clone()) });
             let delivered = self.deliver(server, &standing, &commits.await?, is_depot).await?;
+            // Attachments may be what fills the disk, and can be dropped once the depots have them.
+            drop((room, standing));
+            let unsent = Box::pin(self.porter().sync_with(server)).await?.attachments.count;
+            let has_freed_commits = is_depot && self.free_commits(server).await;
             let fate = match (delivered.stranded.is_empty(), is_depot) {
                 (false, _) => {
                     format!("is still only here, since {name} lacks a mainline that it was made on")
                 }
                 (true, false) => format!("was handed to {name}, which is no depot"),
+                (true, true) if unsent > 0 => format!("has reached {name}, but {unsent} of its attachments have not"),
                 (true, true) => "was delivered".into(),
             };
-            match sealed {
+            let fate = match sealed {
                 Err(error) if error.is_full_disk() => Ok(format!(
                     "is not all sent: its newest saves need room for a copy before they can go. What it had committed {fate}"
                 )),
                 sealed => sealed.map(|()| fate),
-            }
+            };
+            Ok((fate?, has_freed_commits))
         })
         .await
     }

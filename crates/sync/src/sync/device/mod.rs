@@ -7,6 +7,7 @@
 mod attend;
 mod deliver;
 mod follow;
+mod full_disk;
 mod mend;
 pub(crate) mod message;
 mod receipts;
@@ -21,11 +22,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use tracing_mutex::parkinglot::Mutex;
+
 pub(crate) use self::resume::Begun;
 use self::serving::Serving;
 use crate::sync::Node;
 use crate::sync::link::announce::Telling;
 use crate::sync::link::peer::Peer;
+use crate::sync::repair::own_disk::Borrowings;
 use crate::sync::role::{Acting, NodeWith};
 use crate::{Error, Replica, Result};
 
@@ -41,6 +45,7 @@ pub type Device = NodeWith<DeviceState>;
 pub struct DeviceState {
     /// Held for each round, since a device may have several links.
     turn: tokio::sync::Mutex<()>,
+    borrowings: Mutex<Borrowings>,
 }
 
 /// What a node needs at either end of a device's link.

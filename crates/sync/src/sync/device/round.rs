@@ -207,7 +207,7 @@ impl Device {
         self.work(move |_| standing.last_merged(count)).await
     }
 
-    async fn ask(&self, server: &Peer, ask: &Ask) -> Result<Answer> {
+    pub(super) async fn ask(&self, server: &Peer, ask: &Ask) -> Result<Answer> {
         let mut patience = Patience::new(Awaited::Answer, Instant::now());
         while !patience.has_run_out() {
             let call = Call::Slice {

@@ -12,6 +12,7 @@ use larch_core::replica::room::Need;
 use larch_history::MainlineId;
 use larch_net::Link;
 use larch_trust::Refusal;
+use tracing_mutex::parkinglot::Mutex;
 
 use crate::sync::budget::Budget;
 use crate::sync::link::message::{Request, Settled, ask};
@@ -26,11 +27,17 @@ const CHECK_FILES_EVERY: Duration = Duration::from_secs(1);
 const BORROWINGS_AT_ONCE: u32 = 4;
 const BORROW_EVERY: Duration = Duration::from_secs(30);
 
-/// A van's tries to take a mainline into the store's reserve.
+/// A member's tries to take a mainline into the store's reserve.
 pub struct Borrowings {
     budget: Budget,
     /// The mainline from which it last tried.
     from: Option<MainlineId>,
+}
+
+impl Borrowings {
+    pub fn are_spent(&self) -> bool {
+        self.budget.is_spent()
+    }
 }
 
 impl Default for Borrowings {
@@ -122,9 +129,7 @@ impl Replica {
                 let (fate, has_freed_saves) =
                     self.call_on(address, observer.clone(), async |node, link| {
                         if let Some(device) = node.as_device() {
-                            return device
-                                .blame_own_disk(device.only_deliver(link).await)
-                                .map(|fate| (fate, false));
+                            return device.blame_own_disk(device.only_deliver(link).await);
                         }
                         let Acting::Van(van) = node.acting() else { unreachable!("it is no depot") };
                         van.blame_own_disk(van.deliver(link).await)
@@ -159,6 +164,34 @@ impl Node {
             }
             (outcome, _) => outcome,
         }
+    }
+
+    /// Lends the store's reserve to `take`, which says whether it has moved the branch onto a mainline that frees room.
+    pub(in crate::sync) async fn borrow_for_a_mainline<F: Future<Output = Result<bool>>>(
+        &self,
+        borrowings: &Mutex<Borrowings>,
+        take: impl FnOnce(Arc<Locked>) -> F,
+    ) -> Result<bool> {
+        borrowings.lock().budget.spend();
+        // Otherwise the crew's next saves would take the borrowed room, and it could never be borrowed again.
+        let Some(turn) = self.hold_branch().await? else { return Ok(false) };
+        let room = self.work(|node| node.replica.store().borrow_reserve()).await?;
+        let (owed, turn) = (room.bytes(), Arc::new(turn));
+        let taken = take(turn.clone()).await;
+        tracing::debug!(owed, ?taken, "the reserve was borrowed for a mainline");
+        // A small mainline is not worth a second copy.
+        if !self.work(move |node| node.replica.room().fits(owed - owed / 8)).await? {
+            if !matches!(taken, Ok(true)) {
+                self.free_downloads().await?;
+            }
+            self.write(move |node| node.replica.room().make_room(Need::exactly(owed))).await?;
+        }
+        drop(room);
+        // Only futile tries are rationed, since a busy crew may soon fill the disk again.
+        if matches!(taken, Ok(true)) {
+            *borrowings.lock() = Borrowings::default();
+        }
+        taken
     }
 
     /// Answers a peer, and notes any failure that is this disk's.
@@ -247,7 +280,7 @@ impl Van {
         let depots = self.depots().into_iter().filter(|depot| !depot.caller.is_closed());
         if let Some(depot) = depots.max_by_key(|depot| depot.state().commits())
             && is_full
-            && !self.state.borrowings.lock().budget.is_spent()
+            && !self.state.borrowings.lock().are_spent()
             && self.free_saves(&depot).await
         {
             return Ok(());
@@ -274,26 +307,8 @@ impl Van {
         if !may_help.await? {
             return Ok(false);
         }
-        self.state.borrowings.lock().budget.spend();
-        // Otherwise the crew's next saves would take the borrowed room, and the van could never try again.
-        let Some(turn) = self.hold_branch().await? else { return Ok(false) };
-        let room = self.work(|node| node.replica.store().borrow_reserve()).await?;
-        let (owed, turn) = (room.bytes(), Arc::new(turn));
-        let taken = self.take_mainline_with_saves(depot, turn.clone()).await;
-        tracing::debug!(owed, ?taken, "the reserve was borrowed for a mainline");
-        // A small mainline is not worth a second copy.
-        if !self.work(move |node| node.replica.room().fits(owed - owed / 8)).await? {
-            if !matches!(taken, Ok(true)) {
-                self.free_downloads().await?;
-            }
-            self.write(move |node| node.replica.room().make_room(Need::exactly(owed))).await?;
-        }
-        drop(room);
-        // Only futile tries are rationed, since a busy crew may soon fill the disk again.
-        if matches!(taken, Ok(true)) {
-            *self.state.borrowings.lock() = Borrowings::default();
-        }
-        taken
+        self.borrow_for_a_mainline(&self.state.borrowings, |turn| self.take_mainline_with_saves(depot, turn))
+            .await
     }
 
     /// Moves the branch onto the depot's mainline, if that has merged large saves that are needed here until then.
