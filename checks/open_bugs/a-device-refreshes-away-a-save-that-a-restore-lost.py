@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""A working copy shows the office's save. The depot is restored from before it, and then merges other work.
+"""A device's own working copy shows the office's save. The depot is restored from before it, and merges on.
 
 Right: the check-in is refused, or leaves that row as it is, since the file may have the save's last copy.
-Larch: a device takes the row for an old one, and replaces it. It hears of imports, and of no plain saves.
+Larch: the device takes the row for an old one, and replaces it. Its file names no other member's commit.
 
-With CONTROL=1 the file is checked in on a van.
+With CONTROL=1 the file is the depot's.
 """
 
 import json
@@ -23,15 +23,18 @@ def save(depot: str, key: str, owner: str) -> None:
 
 must("depot", "init")
 save("depot", "lot/7", "Ines")
+depot = Server("depot")
+must("crew", "clone", depot.address, "--invite", "-", "--only", "lot/", stdin=must("depot", "invite", "crew"))
 must("depot", "backup", "restored")
 save("depot", "lot/7", "Buyer")
-must("depot", "checkout", "work.gpkg", "--prefix", "lot/")
+must("crew", "sync", depot.address)
+must("depot" if CONTROL else "crew", "checkout", "work.gpkg", "--prefix", "lot/")
+depot.process.terminate()
+depot.process.wait()
 must("restored", "members", "--confirm")
 for owner in ("Kofi", "Mara"):
     save("restored", "other", owner)
-only = [] if CONTROL else ["--only", "lot/"]
-invitation = must("restored", "invite", "crew")
-must("crew", "clone", Server("restored").address, "--invite", "-", *only, stdin=invitation)
+must("crew", "sync", Server("restored").address)
 done = run("crew", "checkin", "work.gpkg")
 with closing(sqlite3.connect("work.gpkg")) as file:
     [(owner,)] = file.execute("SELECT owner FROM work")

@@ -13,5 +13,4 @@
 **What the first fix missed.** A device that had heard of the check-in before the restore still took it for merged. So did any replica, once that device had refreshed the file, since a device's file named none of the fleet's commits.
 A device that leaves a mainline now marks the imports that it heard of in the lost part, until a slice tells of them again. Its files name the last that it had heard of, and their own check-in. The test is `nor_one_that_it_had_heard_of_before_the_restore`.
 
-**What stays.** A device hears of no other commits. If a restore loses a plain save that a file shows, and mainline has grown as long again, a device takes that row for an old one.
-Doubting every other replica's file would stop a device from ever updating one. [A script](../../checks/open_bugs/a-device-refreshes-away-a-save-that-a-restore-lost.py) shows it.
+A device hears of no other commits, so a plain save that a restore had lost was still taken for an old row. That is [F3221](F3221-a-device-refreshed-away-a-save-that-a-restore-had-lost.md).

@@ -12,6 +12,11 @@ use crate::tables::{SAVE_TIMES, SEALED_IN_FLEET, plain_record};
 
 crate::tables::own_tables!();
 
+/// The latest that any commit of the fleet's mainline was sealed.
+pub(crate) fn last_sealed(session: &Session) -> Result<u64> {
+    Ok(Order::read(session)?.last_sealed.max(SEALED_IN_FLEET.get(session, &())?.unwrap_or(0)))
+}
+
 /// Unix seconds.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct SaveTimes {
@@ -54,8 +59,7 @@ impl SaveTimes {
         now: u64,
     ) -> Result<Summary> {
         // Whatever the clocks say, a log must not put a commit before one that it saw.
-        let mut sealed =
-            now.max(Order::read(session)?.last_sealed).max(SEALED_IN_FLEET.get(session, &())?.unwrap_or(0));
+        let mut sealed = now.max(last_sealed(session)?);
         for &id in parents {
             let parent =
                 fresh.iter().find(|it| it.id == id).cloned().map_or_else(|| held(session, id), Ok)?;

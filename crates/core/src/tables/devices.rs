@@ -20,6 +20,8 @@ schema! {
     LEDGER_ENTRIES = "twin-entry/", CommitId => TwinEntry, DeviceDerived;
     /// On a device: the latest that any commit of its mainline was sealed. Its own ledger lists only its own.
     SEALED_IN_FLEET = "sealed-in-fleet", () => u64, DeviceDerived;
+    /// On a device: the latest that any of its depots was restored.
+    DEPOT_RESTORED = "depot-restored", () => u64, DeviceDerived;
     /// Larch 0.3's copy, which stays only while the ledger itself cannot be read.
     LEDGER_TWIN = "ledger-twin", () => KeptLedger, DeviceDerived, Drop;
     /// The last slices of each device that this replica serves, by the device's key.

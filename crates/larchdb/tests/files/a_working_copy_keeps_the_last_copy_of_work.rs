@@ -264,3 +264,34 @@ fn nor_one_that_it_had_heard_of_before_the_restore() {
         }
     }
 }
+
+#[test]
+fn nor_a_plain_save_that_a_restored_depot_has_lost() {
+    for (sync, is_lost) in itertools::iproduct!(ROUTES, [true, false]) {
+        let (fleet, range) = (fleet_with(["a", "b"]), KeyRange::from("a".."c"));
+        let tablet = device(&fleet, "tablet", &Coverage::from(range.clone()));
+        let back_up = || fleet.depot.back_up_anywhere(fleet.dir.path().join("backup")).unwrap();
+        let early = is_lost.then(back_up);
+        commit_edit(&home(&fleet.depot), Edit::put("a", lot("a", "Buyer", "wood")));
+        fleet.depot.integrate().unwrap();
+        (!is_lost).then(|| fleet.sync(&tablet));
+        let work =
+            Work { branch: home(&tablet), ..Work::of(&fleet.depot, &Extent { range, ..Extent::default() }) };
+        let restored = early.unwrap_or_else(back_up);
+
+        drop(fleet.served);
+        restored.confirm_members().unwrap();
+        for owner in ["Kofi", "Mara", "Wen"] {
+            commit_edit(&home(&restored), Edit::put("b", lot("b", owner, "wood")));
+        }
+        restored.integrate().unwrap();
+        (0..2).for_each(|_| _ = sync(&tablet, &restored));
+        assert_eq!(text(&main_of(&tablet), "b"), Some(lot("b", "Wen", "wood")));
+        work.checkin();
+        assert_eq!(lots_in(&work)["a"][0], "Buyer");
+        match is_lost {
+            true => Work { branch: home(&restored), ..work }.is_refused("shows work on \"a\""),
+            false => assert_eq!(lots_in(&work)["b"][0], "Wen"),
+        }
+    }
+}

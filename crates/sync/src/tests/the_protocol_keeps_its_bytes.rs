@@ -102,7 +102,8 @@ fn device_calls() -> Vec<device::Call> {
 
 fn slice_answers() -> Vec<Answer> {
     let offer = filled!(Offer {
-        of, roots, entries, delta, own_work, trail_ends, trail_begins, taken_back, imports, deletions, last_sealed;
+        of, roots, entries, delta, own_work, trail_ends, trail_begins, taken_back, imports, deletions, last_sealed,
+        restored;
         evidence: None
     });
     vec![

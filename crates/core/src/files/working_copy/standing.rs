@@ -8,10 +8,11 @@ use larch_geopackage::Origin;
 use larch_history::imports::{HeardImports, Imports, Notice};
 use larch_history::{CommitId, Slice, Summary, Whole, held};
 use larch_records::names;
-use larch_tree::KeyRange;
+use larch_tree::{Hash, KeyRange};
 use serde::{Deserialize, Serialize};
 
 use crate::replica::copies::life;
+use crate::replica::save_times::last_sealed;
 use crate::replica::watch::resume::origin_in;
 use crate::{Branch, Result, Snapshot, tables};
 
@@ -47,6 +48,12 @@ pub struct Standing {
     /// Of a commit that is made on its mainline.
     #[serde(default)]
     next_height: u32,
+    /// The start of the root of the fleet's ledger.
+    #[serde(default)]
+    ledger: String,
+    /// The latest that a commit of its mainline was sealed.
+    #[serde(default)]
+    last_sealed: u64,
 }
 
 /// Rows that a device has left as they were.
@@ -97,6 +104,10 @@ fn whole_of(version: &Snapshot) -> Result<Whole> {
         .map_or_else(|| Whole::describing(session, mainline), |it| Ok(it.of))
 }
 
+fn name_of(ledger: Hash) -> String {
+    hex::encode(&ledger.0[..8])
+}
+
 /// What a file that shows `version` records of it. It may have been `checked_in_as` some name, and have `kept` rows.
 pub fn origin(
     branch: &Branch,
@@ -107,6 +118,7 @@ pub fn origin(
     let (session, head, replica) = (version.nodes(), version.head(), &branch.replica);
     let ledger = head.mainline.ledger;
     let last = ledger.len().checked_sub(1).map(|rank| ledger.at_rank(session, rank)).transpose()?.flatten();
+    let last_sealed = last_sealed(session)?.max(last.as_ref().map_or(0, |(_, summary)| summary.sealed()));
     let last = last.map(|(id, _)| id).filter(|id| *id != Slice::ENTRY);
     // A device lists only its own commits, but has heard of others' check-ins.
     let own_check_in = |notice: &Notice| checked_in_as.as_ref().is_some_and(|name| notice.is_of(name));
@@ -127,6 +139,8 @@ pub fn origin(
         branch: branch.name().into(),
         merged: whole.commits,
         next_height: whole.next_height,
+        ledger: name_of(whole.ledger),
+        last_sealed,
         newest: last
             .into_iter()
             .chain(heard.into_iter().flatten().dedup())
@@ -233,6 +247,10 @@ impl Standing {
         {
             return Ok(Some((Suspects::default(), false)));
         }
+        // The device's own file names no commit that a van could look for.
+        if slice.is_some() && self.member != branch.replica.name() && self.may_be_lost(version)? {
+            return Ok(Some((Suspects::default(), true)));
+        }
         for &id in last {
             if HeardImports::may_be_lost(session, id)? {
                 return Ok(Some((Suspects::default(), true)));
@@ -261,6 +279,13 @@ impl Standing {
             return Ok(Some((Suspects::default(), true)));
         }
         Ok((lacks_saves || !absent.is_empty()).then(|| (self.unmerged.clone(), is_unknown)))
+    }
+
+    /// On a device: whether a depot's restore may have lost some of this mainline. Only a van can tell if it has.
+    fn may_be_lost(&self, version: &Snapshot) -> Result<bool> {
+        let (session, ledger) = (version.nodes(), version.head().mainline.ledger);
+        Ok(Some(self.last_sealed) <= tables::DEPOT_RESTORED.get(session, &())?
+            && Slice::trail(session, ledger)?.into_iter().all(|root| name_of(root) != self.ledger))
     }
 
     /// Whether `version` comes from the very branch that the file shows. A replica that was restored, or cloned again,

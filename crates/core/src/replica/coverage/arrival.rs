@@ -11,7 +11,7 @@ use larch_tree::{Coverage, Hash};
 
 use crate::replica::commits::Commits;
 use crate::replica::{Lock, current, losses, mainline, overnight};
-use crate::tables::{COMMITS, UNRETURNED};
+use crate::tables::{COMMITS, DEPOT_RESTORED, UNRETURNED};
 use crate::{Replica, Result};
 
 /// A slice that has been checked. Some session of the caller's keeps its trees.
@@ -24,6 +24,8 @@ pub struct SliceArrival {
     pub entries: BTreeMap<CommitId, Bytes>,
     /// The latest that a commit of the fleet's ledger was sealed.
     pub last_sealed: u64,
+    /// When the depot that gave it was last restored.
+    pub restored: Option<u64>,
     /// If the new mainline lacks some of the old: the newest ledger of the device's trail that it has all of.
     pub trail_ends: Option<Hash>,
     /// Ledgers from before any in that trail, oldest first.
@@ -70,6 +72,11 @@ impl SliceArrival {
         self.returned.iter().for_each(|held| Commits::store(batch, held));
         HeardImports::store(session, batch, (old.ledger, self.trail_ends), self.imports)?;
         SliceDeletions::store(session, batch, &self.slice.coverage, self.deletions)?;
+        if let Some(restored) = self.restored
+            && DEPOT_RESTORED.get(session, &())? < Some(restored)
+        {
+            DEPOT_RESTORED.set(batch, &(), &restored);
+        }
         crate::tables::SEALED_IN_FLEET.set(batch, &(), &self.last_sealed);
         let retained = device.retain(session, batch, old, new)?;
         device.install(session, batch, &retained)?;

@@ -59,6 +59,12 @@ impl Replica {
         Ok(())
     }
 
+    /// When it last found that it had gone back in time.
+    #[doc(hidden)]
+    pub fn last_restored(&self, session: &Session) -> Result<Option<u64>> {
+        WENT_BACK.get(session, &())
+    }
+
     /// Whether this is a restored depot that no other has met since.
     pub(in crate::replica) fn doubts_roster(&self, session: &Session) -> Result<bool> {
         Ok(self.is_catching_up(session, RESTORED.get(session, &())?)?

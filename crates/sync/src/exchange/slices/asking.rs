@@ -114,6 +114,8 @@ tagged! {
         131 => deletions: Option<DeletionNews>,
         /// The latest that a commit of this mainline was sealed. Larch 0.3.0 does not say.
         140 => last_sealed: u64,
+        /// When the depot was last restored. It may have lost any commit that was sealed before.
+        141 => restored: Option<u64>,
     }
 }
 

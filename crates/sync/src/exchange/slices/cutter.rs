@@ -167,6 +167,7 @@ impl Cutter<'_> {
             imports,
             deletions: unless_damaged(deletions)?,
             last_sealed: larch_core::replica::dates::arrivals::Order::read(session)?.last_sealed,
+            restored: self.server.last_restored(session)?.filter(|_| is_depot),
         });
         if let Some(copy) = copy {
             let is_new = |id| Ok(!copy.trees.ledger.lists(session, id)?);

@@ -240,6 +240,7 @@ mod tests {
                     imports: Vec::new(),
                     deletions: None,
                     last_sealed: 0,
+                    restored: None,
                 },
                 slice,
             );

@@ -71,6 +71,7 @@ impl Offer {
             imports: self.imports,
             deletions: self.deletions,
             last_sealed: self.last_sealed,
+            restored: self.restored.filter(|_| from == Role::Depot),
         })
     }
 }
