@@ -582,6 +582,30 @@ fn a_wait_keeps_its_answers_across_a_cut_and_not_across_a_restore() {
 }
 
 #[test]
+fn a_wait_does_not_take_one_depots_answers_to_another() {
+    let fleet = Fleet::with_keys(0);
+    let (depots, van) = (depots_of(&fleet, 2), fleet.van("van-1"));
+    drop(fleet.served);
+    simulate(async {
+        let (node, [lost, left]) = (running(&van), [0, 1].map(|at| running(&depots[at])));
+        let visit = async |depot, seconds| {
+            let linked = link(&node, depot);
+            sleep(Duration::from_secs(seconds)).await;
+            linked.abort();
+        };
+        visit(&left, 1).await;
+        commit_edit(&home(&van), Edit::put("lot", "orchard"));
+        visit(&lost, 5).await;
+        let wait = van.start_wait(Goal::Delivered).unwrap();
+        visit(&lost, 5).await;
+        visit(&left, 1).await;
+        assert!(!wait.at_most(Duration::ZERO).unwrap());
+        stay_linked(&node, &left);
+        assert!(holds_within(60, || wait.at_most(Duration::ZERO).unwrap()).await);
+    });
+}
+
+#[test]
 fn a_van_behind_a_neighbour_hears_what_two_depots_have_now() {
     let fleet = Fleet::with_keys(1);
     let (depots, [near, far]) = (depots_of(&fleet, 2), ["van-1", "van-2"].map(|name| fleet.van(name)));
