@@ -16,7 +16,14 @@
 
 **Fix, in part.** If neither depot has merged the work, it stays held, as before. Otherwise no depot can keep it out. A depot that finds a rejection late counts the writes that stand only because of the rejections. If they pass a limit, it signs that, and every depot's `status` says what to revert until an operator accepts the rejection.
 
-**Why no more is possible.** Each depot must merge what its operator lets through while it is cut off, and depots with the same commits must have the same mainline. Each key ends with its last write that no decision names, which here is the wipe.
+**Why review can do no more.** Each depot must merge what its operator lets through while it is cut off, and depots with the same commits must have the same mainline. Each key ends with its last write that no decision names, which here is the wipe.
 So the end is fixed once both have decided. Only a refusal beforehand could change it, and each decision alone is within the limits. Larch would have to refuse every `accept` or `reject` that leaves a replaced save unnamed, in any fleet with two depots.
+
+**What is left to try.** That argument takes the rule of merging as given. A conflict would keep the records, and guess nothing. Neither way to make one has been built:
+
+| Option | What stands in the way |
+|---|---|
+| Merging disputes each deletion that is uncovered in a commit which two decisions, made apart, have both cut | Each key sees only one of the rejections, so the other's arrival would have to settle those keys afresh. It would also dispute deletions that an operator has accepted, however few |
+| The depot that finds the slip joins the old records to those deletions, in the same step | It would write to users' keys unasked. Review would have to make commits, and the join would outlive a later revert of the record |
 
 **Test.** `crates/larchdb/tests/review/rejections_made_apart_are_judged_together.rs`. Its last test asks that the wipe reach no mainline, and is expected to fail.
