@@ -209,7 +209,7 @@ fn so_does_one_in_a_file_that_has_been_imported_before() {
         assert_eq!(main_of(&fleet.depot).log().unwrap().count(), merged, "{earlier:?}");
         home(&fleet.depot).revert(&slip.short()).unwrap();
         fleet.sync(&van);
-        assert!(state_of_a(&fleet).holds(&Some(lot("a", owner, "farm").into())), "{earlier:?}");
+        assert_eq!(state_of_a(&fleet), State::Settled(Some(lot("a", owner, "farm").into())), "{earlier:?}");
     }
 }
 
