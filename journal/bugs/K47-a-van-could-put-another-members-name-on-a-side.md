@@ -21,12 +21,12 @@ Commits of Larch 0.1 must merge as they always did, since stored mainlines' ids 
 |---|---|
 | Credit such sides to the signer | It changes honest old histories |
 | Refuse the commit | A depot of an earlier release may have merged it, and an honest van of 0.1 would lose its work |
-| Check each name against history | An honest commit would merge unasked. But a new depot may lack that history, and the case is rare: it takes a conflict that a van saved under 0.1 and had not delivered |
-| **Hold it for review, whatever the policy is** | Chosen. It loses nothing, and an honest one costs an `accept` |
+| Hold every such commit that names another member | Built first, on the guess that honest ones are rare. Picks and reverts of 0.1 make them, and 3 of 20 histories of `checks.upgrade` were held |
+| **Hold it, whatever the policy is, unless that member has a commit with that value** | Chosen. It loses nothing, and honest commits merge unasked |
 
 Review lets a commit through if a van's ledger says that some depot has merged it. The forger could write that ledger too, so here only a depot's word counts.
 
-**The limit.** A depot of an earlier release still merges such a commit, and the others then follow it. A local branch that merges the forger's branch shows the false name.
+**The limit.** A forger can still repeat a value that the member once wrote to that key. A depot of an earlier release still merges such a commit, and the others then follow it. A local branch that merges the forger's branch shows the false name.
 
 **Test.** `crates/core/src/replica/conflicts/false_names.rs` signs each of those commits.
 

@@ -4,7 +4,8 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use larch_history::{CommitId, HeldCommit, Inbox, Side, Sight};
+use larch_history::past::Past;
+use larch_history::{CommitId, HeldCommit, Inbox, Side, Sight, Update, Writers};
 use larch_store::Session;
 use larch_trust::Role;
 
@@ -210,10 +211,39 @@ impl<'a> Reviewer<'a> {
         for &held in own {
             // The forger of a name could forge a ledger too.
             let is_suspect = self.is_perhaps_a_thiefs(held, all)?
-                || names_other_members(session, held)? && self.witness(held.id, all)? != Some(Witness::Depot);
+                || self.has_a_false_name(held, all)? && self.witness(held.id, all)? != Some(Witness::Depot);
             found.extend((is_suspect && !APPROVED.has(session, &held.id)?).then_some(held));
         }
         Ok(found)
+    }
+
+    /// Whether a commit of Larch 0.1 credits a side to another member who has never written that value there. Merging takes
+    /// its word for that, and must for ever.
+    fn has_a_false_name(&self, held: &HeldCommit, all: &Candidates) -> Result<bool> {
+        if !held.commit.is_format_1() || held.change.is_plain() {
+            return Ok(false);
+        }
+        let (sight, session) = (&self.evidence.sight, self.evidence.sight.session);
+        let merged = Past::merged(sight, self.evidence.mainline.ledger)?;
+        let waiting = Writers::direct(sight, all.ids.clone())?;
+        for update in held.change.updates(session).filter_ok(|it| it.new.is_conflict()) {
+            let Update { key, new, .. } = update?;
+            let (keys, mut written) = (std::slice::from_ref(&key), Vec::new());
+            for id in
+                merged.writers(sight, keys)?.into_iter().flatten().chain(waiting.of(sight, keys)?.concat())
+            {
+                let writer = sight.commit(id)?;
+                written.push((writer.author().to_owned(), writer.change.after.state(session, &key)?));
+            }
+            for Side { value, authors, commits } in new.sides(None) {
+                let wrote =
+                    |name: &String| written.iter().any(|(by, state)| by == name && state.holds(&value));
+                if !commits.is_empty() || !authors.iter().all(wrote) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether it is a written-off commit of a revoked key that a new key has brought back. Only the operator knows whether
@@ -351,14 +381,4 @@ impl<'a> Reviewer<'a> {
         }
         Ok(ledgers)
     }
-}
-
-/// Whether a commit of Larch 0.1 credits a side to anybody but its signer. Merging takes its word for that, and must for ever.
-fn names_other_members(session: &Session, held: &HeldCommit) -> Result<bool> {
-    if !held.commit.is_format_1() || held.change.is_plain() {
-        return Ok(false);
-    }
-    let is_anothers =
-        |side: Side| !side.commits.is_empty() || side.authors.iter().any(|it| it != held.author());
-    held.change.updates(session).process_results(|all| all.flat_map(|it| it.new.sides(None)).any(is_anothers))
 }
