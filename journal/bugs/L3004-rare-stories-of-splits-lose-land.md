@@ -24,7 +24,7 @@ The others were older. Each was shrunk to its fewest steps, and replayed with ev
 | [A van's revert hid a conflict](L3201-a-vans-revert-hid-a-conflict-over-a-lot.md) | 711686, 713177 |
 | [A revert missed a resolution](L3202-a-revert-missed-a-resolution-that-left-no-trace.md) | 712206, 802750 |
 | [A revived split brought back reverted edits](L3203-a-revived-split-brought-back-reverted-edits.md) | 713514, 800039 |
-| [A ruling took a record for another lot's](L3204-a-ruling-took-a-record-for-another-lots.md) | 714923, 802476, 850261, 860589, 861527, 8321051 |
+| [A ruling took a record for another lot's](L3204-a-ruling-took-a-record-for-another-lots.md) | 714923, 802476, 850261, 860589, 861527, 905391, 8321051 |
 | [A split outlived a deletion that was in conflict](L3205-a-split-outlived-a-deletion-that-was-in-conflict.md) | 802643, 811884 |
 | [A van gave an absence to the wrong lot](L3207-a-van-gave-an-absence-to-the-wrong-lot.md) | 831262 and 831910, with `--vans-resolve` |
 | A file's deletion equalled a side of a conflict, and made no write | 713871 |
@@ -42,6 +42,13 @@ These were traced, and no fix was built.
 | 800680 | A file makes the very split that the branch has already. It makes no write, so it goes when the other is reverted | A commit that restates all the split's keys |
 | 841248 | A file's deletion agrees with another crew's, which is then reverted. A sale that the file had not seen does not come back as a side | The agreeing write must replace only what the file showed |
 | 810872, 863189 | Against a split, each side is the record as its author saved it. A check-in's record can carry a field that has since been reverted | Merging each lot's writes by themselves |
+| 900065 | A crew reverts a renumbering that the office has also made by a pick. Its van cannot see that, and notes the change as reverted though the pick stands. A later choice leaves the lot under no key | A revert whose note a depot can correct |
+| 904886 | A late file's note in a lineage keeps a reverted join as a side, which can then be chosen with the sale that it holds | A note that is no side of its own |
+
+## The count
+
+Of 7,000 fresh stories, seeds 900000 to 906999, eight ended wrong. Five are the file that replaces a value which was saved again. The others are 900065, 904886 and 905391, which was then fixed. About 6% of commands were refused or warned, and no story without rival work had a conflict.
+Before these fixes, 15 of 5,000 others ended wrong.
 
 ## What the judge also counts
 

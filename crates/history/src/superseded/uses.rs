@@ -349,7 +349,12 @@ impl Trail<'_> {
                 writers = may_have_written(&seen, value);
             }
             // By field, a side also names the writes that gave it only fields on which all sides agree.
-            let latest = self.uses.sight.latest(writers.iter().map(|act| act.id))?;
+            let mut latest = BTreeSet::from_iter(self.uses.sight.latest(writers.iter().map(|act| act.id))?);
+            // A join that only restates an absence replaces no other deletion.
+            if value.is_none() && !labels.is_empty() {
+                let others = writers.iter().filter(|act| act.kind != Kind::Join);
+                latest.extend(self.uses.sight.latest(others.map(|act| act.id))?);
+            }
             writers.retain(|act| latest.contains(&act.id) && !(late.is_some() && act.adds_sides()));
             // With no write that stands, the key is as it was before any change.
             found.extend((writers.is_empty() && late.is_none()).then_some(None));
