@@ -11,6 +11,6 @@
 What is left needs a third way to merge: by field against a withdrawal, and whole against concurrent work. A commit has only one flag for both, so that is a new rule in the merge and in its model, and was not built.
 The order that ends badly ends just as a `put` of that record would, which is what such a fleet has asked for.
 
-A split kept a reverted sale in the same order. That lay in the merge, and is [fixed](L3206-a-split-kept-a-sale-that-was-reverted.md).
+A split kept a reverted sale in the same order. That lies in the merge, and is [still open](L3206-a-split-kept-a-sale-that-was-reverted.md).
 
 **Test.** [A script](../../checks/open_bugs/a-revert-meets-a-files-edit-by-the-order-of-syncs.py) that is expected to fail.

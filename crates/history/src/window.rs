@@ -195,12 +195,11 @@ impl<'a> Window<'a> {
     }
 
     /// They can decide whether a put-back counts. And they can have replaced a write that was written off at the
-    /// time of their burial, or that lay under one. And they can show which lot a deletion or a revert was of.
+    /// time of their burial, or that lay under one. And they can show which lot a deletion was of.
     fn do_buried_writes_matter(&self) -> Result<bool> {
         let deletions = self.acts.values().filter(|act| act.is_plain() && act.new.value().is_none()).count();
         let has_a_change = self.acts.values().any(Act::is_a_change);
-        let needs_changes =
-            deletions + usize::from(has_a_change) > 1 || self.acts.values().any(Act::reverts_an_edit);
+        let needs_changes = deletions + usize::from(has_a_change) > 1;
         for &buried in self.inside.iter().filter(|id| !self.acts.contains_key(id)) {
             if needs_changes
                 && let act = self.act(buried)?

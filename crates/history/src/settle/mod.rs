@@ -366,7 +366,7 @@ impl<'a> Case<'a> {
             State::Settled(None) => whole_lots::disputed_deletion(self, &judge, &latest)?.unwrap_or(verdict),
             _ => verdict,
         };
-        whole_lots::with_missed_reverts(self, &judge, whole_lots::with_changes_made_twice(self, verdict)?)
+        whole_lots::with_changes_made_twice(self, verdict)
     }
 
     /// The positions of an act's claims.

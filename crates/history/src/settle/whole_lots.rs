@@ -45,14 +45,6 @@ impl Act {
         self.old.holds(record)
     }
 
-    /// Whether it withdraws a write that is part of no change, and so alters or removes the key's record.
-    pub fn reverts_an_edit(&self) -> bool {
-        self.kind == Kind::Withdraw
-            && !self.lot.takes_a_use_back
-            && matches!(self.old, State::Settled(Some(_)))
-            && self.old != self.new
-    }
-
     /// Whether it is a ruling that leaves `side` in the conflict. A side that it takes out may have some of the same fields.
     pub(super) fn keeps_whole(&self, side: &Option<Bytes>) -> bool {
         self.lot.keeps_lots_whole && self.lot.has_lineage && self.adds_sides() && self.new.holds(side)
@@ -211,33 +203,6 @@ pub fn with_half_resolutions(case: &Case, verdict: Verdict) -> Verdict {
     }
     let named = |side: Side| Side { commits: [side.commits, ids.clone()].concat(), ..side };
     Verdict { state: State::from_sides(verdict.state.sides(None).into_iter().map(named)), ..verdict }
-}
-
-/// A change hands its lot's values on to its children, where no revert reaches them. So it is at odds with the revert of an
-/// edit that it was made on, if neither had seen the other.
-pub fn with_missed_reverts(case: &Case, judge: &Judge, mut verdict: Verdict) -> Result<Verdict> {
-    let standing = |test: fn(&Act) -> bool| case.acts.iter().positions(test).filter(|&it| judge.stands(it));
-    for (taker, mover) in
-        standing(Act::reverts_an_edit).cartesian_product(standing(Act::is_a_change).collect_vec())
-    {
-        let (revert, change) = (&case.acts[taker], &case.acts[mover]);
-        if let State::Settled(value) = &revert.new
-            && revert.old == change.old
-            && !verdict.state.holds(value)
-            && !case.saw(taker, mover)?
-            && !case.saw(mover, taker)?
-            && !is_resolved(case, judge, [mover, taker])?
-        {
-            let mut sides = verdict.state.sides(None);
-            if !verdict.state.is_conflict() {
-                sides = vec![Side::by(verdict.state.value().cloned(), &change.author, change.id)];
-            }
-            sides.push(Side::by(value.clone(), &revert.author, revert.id));
-            verdict.state = State::from_sides(sides);
-            verdict.writers.extend([revert.id, change.id]);
-        }
-    }
-    Ok(verdict)
 }
 
 /// If some of the `latest` claims edit a lot that has lost its key, every side is a record as its author wrote it.

@@ -826,39 +826,32 @@ fn random_splits_and_edits_leave_no_land_wrong_without_a_conflict() {
     }
 }
 
-/// A van splits lot 7 into `pieces`, while the office reverts its sale.
-fn split_beside_a_reverted_sale(merges_fields: bool, pieces: &Pieces) -> Fleet {
+#[test]
+fn reverting_one_of_two_equal_sales_does_not_dispute_a_split() {
     let fleet = Fleet::with_keys(0);
-    fleet.depot.set_merges_fields(merges_fields).unwrap();
-    let main = home(&fleet.depot);
-    main.put("7", parcel("7", &(0..8))).unwrap();
-    main.commit("").unwrap();
-    sell(&main, "7", "Wen");
-    let sale = main.commit("").unwrap().unwrap();
-    let van = fleet.van("van-1");
-    let sold = pieces.iter().map(|(key, metres)| (key, parcel(key, metres).replace("Ines", "Wen")));
-    home(&van).supersede(["7"], sold).unwrap();
-    main.revert(&sale.short()).unwrap();
-    fleet.sync(&van);
-    fleet
+    home(&fleet.depot).put("7", parcel("7", &(0..8))).unwrap();
+    let [van, other] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    [&van, &other].iter().for_each(|it| sell(&home(it), "7", "Wen"));
+    let sale = home(&van).commit("").unwrap().unwrap();
+    [&van, &other, &van].iter().for_each(|it| _ = fleet.sync(it));
+    supersede(&home(&other), &["7"], &[("20", 0..3), ("21", 3..8)]);
+    home(&van).revert(&sale.short()).unwrap();
+    [&van, &other].iter().for_each(|it| _ = fleet.sync(it));
+    assert_eq!(map(&home(&fleet.depot)), "20=0..3 21=3..8");
 }
 
 #[test]
-fn a_split_conflicts_with_the_revert_of_a_sale_that_it_was_made_on() {
-    for (merges_fields, west) in [false, true].into_iter().cartesian_product(["7", "20"]) {
-        for is_revert_kept in [false, true] {
-            let fleet = split_beside_a_reverted_sale(merges_fields, &[(west, 0..3), ("21", 3..8)]);
-            let main = home(&fleet.depot);
-            assert_eq!(open(&main), ["7"]);
-            if is_revert_kept {
-                keep(&main, "7", "Ines");
-                resolve(&main, "7*", 0).unwrap();
-                assert_eq!(map(&main), "7=0..8");
-                assert!(text(&main.snapshot().unwrap(), "7").unwrap().contains("Ines"));
-            } else {
-                keep(&main, "7", if west == "7" { "Wen" } else { "" });
-                assert_eq!(map(&main), format!("{west}=0..3 21=3..8"));
-            }
-        }
-    }
+fn reverting_a_sale_does_not_dispute_the_next_lot_under_its_number() {
+    let (_dir, depot, main, _) = road();
+    sell(&main, "7", "Wen");
+    let sale = main.commit("").unwrap().unwrap();
+    depot.integrate().unwrap();
+    let other = depot.create_branch("renumbering", "main").unwrap();
+    supersede(&other, &["7"], &[("70", 0..8)]);
+    other.commit("").unwrap();
+    supersede(&other, &["9"], &[("7", 16..24)]);
+    main.revert(&sale.short()).unwrap();
+    main.merge("renumbering").unwrap();
+    depot.integrate().unwrap();
+    assert_eq!(map(&main), "70=0..8 8=8..16 7=16..24");
 }
