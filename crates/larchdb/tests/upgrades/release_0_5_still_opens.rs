@@ -41,6 +41,7 @@ fn the_fleet_has_the_new_rules_tables_and_bundles() {
         (&witness, "ledgers-taken/"),
         (&van, "last-receipt"),
         (&tablet, "lost-imports/"),
+        (&tablet, "depot-restored"),
         (&starter, "copies-from"),
     ] {
         assert!(replica.store().session().unwrap().scan(table.as_bytes()).next().is_some(), "{table}");
