@@ -221,7 +221,9 @@ Each entry is one design decision: the problem, the options that were tried, the
 - [The baseline](baseline.md)
 - [The checks that changed with the fixes](checks-changed-with-the-fixes.md)
 - [The checks that changed with the fixes at the limits](checks-changed-at-the-limits.md)
+- [The checks that changed for release 0.5](checks-changed-for-0-5.md)
 - [The whole fleet on separate machines](the-whole-fleet.md)
+- [The night of 0.5](the-night-of-0-5.md)
 - [The whole fleet at 0.4](the-whole-fleet-at-0-4.md)
 - [Fleets before 0.4](fleets-before-0-4.md)
 - [Weighing a night](weighing-a-night.md)

@@ -11,6 +11,7 @@ from checks.harness.scripts import RIGHT, run_script
     "script",
     [
         "a-one-way-bundle-leaves-a-depot-behind.sh",
+        "a-device-cloned-after-a-restore-keeps-a-files-rows.py",
         "a-restored-depot-mends-what-verify-found.py",
         "a-save-that-two-depots-had-is-on-a-van.sh",
         "an-undone-photo-travels-with-a-large-commit.sh",

@@ -16,4 +16,4 @@ We did not start afresh on every link, since a wait would then never end on a li
 
 **What remains.** A van that reaches depots only through its neighbours hears no greeting of theirs, and an independent test (C3421) showed the same loss there. Receipts and answers about photos would have to carry the number. And a depot can always be lost just after a wait has ended.
 
-**Test.** `a_wait_keeps_its_answers_across_a_cut_and_not_across_a_restore` and `a_wait_does_not_take_one_depots_answers_to_another`.
+**Test.** `a_wait_keeps_its_answers_across_a_cut_and_not_across_a_restore` and `a_wait_does_not_take_one_depots_answers_to_another`. `a_wait_through_a_neighbour_begins_again_after_a_restore` is expected to fail.

@@ -605,6 +605,30 @@ fn a_wait_does_not_take_one_depots_answers_to_another() {
     });
 }
 
+/// C3421, which is open.
+#[test]
+#[should_panic(expected = "the wait has kept a receipt from before the restore")]
+fn a_wait_through_a_neighbour_begins_again_after_a_restore() {
+    let fleet = Fleet::with_keys(0);
+    let [van, neighbour] = ["van-1", "van-2"].map(|name| fleet.van(name));
+    let restored = fleet.depot.back_up(fleet.dir.path().join("backup")).unwrap();
+    commit_edit(&home(&van), Edit::put("lot", "orchard"));
+    drop(fleet.served);
+    simulate(async {
+        let beside = running(&neighbour);
+        stay_linked(&running(&van), &beside);
+        let first = link(&beside, &running(&fleet.depot));
+        sleep(Duration::from_secs(30)).await;
+        let wait = van.start_wait(Goal::Delivered).unwrap();
+        sleep(Duration::from_secs(30)).await;
+        first.abort();
+        link(&beside, &running(&restored));
+        sleep(Duration::from_secs(1)).await;
+        let is_over = wait.at_most(Duration::ZERO).unwrap();
+        assert!(!is_over, "the wait has kept a receipt from before the restore");
+    });
+}
+
 #[test]
 fn a_van_behind_a_neighbour_hears_what_two_depots_have_now() {
     let fleet = Fleet::with_keys(1);
