@@ -349,3 +349,26 @@ Three replacements were tried, each read by a model that had not written it:
 That left one gap: a van that hides its write just before the choice reaches it, with no read of `main` in between. So the turmoil now reads `main` straight after each marked read.
 A further reader found that it still passed a van which hid a write that had not yet merged. A mainline that shows a value which the write had replaced now gives no excuse.
 `checks/tests/test_doctored_turmoils.py` has the records.
+
+## The check of 0.5.0
+
+This ran on a release build of ff9afec4, whose code is that of 0.5.0, while the machine was overloaded by other tests. The checkers are independent of the repository, and [a second reader judged their changes](checks-changed-for-0-5.md).
+
+| Check | Result |
+|---|---|
+| Records of clients' requests, in four fleets | 10,314 saves and 16,186 reads under 166 faults broke no rule |
+| Spot checks | All 14 held. One failed at first, because we had started it with Ctrl-C ignored |
+| The judge of land | 2 of 4,000 fresh stories [ended wrong](bugs/L3004-rare-stories-of-splits-lose-land.md#the-count) |
+| The judge of taking back | 4 of 4,000 failed, all by one rule. The shrunk example is [a conflict that we hold right](bugs/R3242-the-judge-of-taking-back-fails-some-right-answers.md) |
+| The scripts of bugs | 588 of 619 were right |
+
+| The other 31 scripts | Why |
+|--:|---|
+| 5 | They need QGIS or Python 3.14, so they showed nothing |
+| 5 | They join by another address while the recovery key is still beside the depot, which is now refused |
+| 10 | They set up with a plain `reject`, which now asks for `--saves` |
+| 3 | They follow the old upgrade guide. `checks.mixed_stories` replaces them |
+| 2 | C12 and M2112 stop in their set-up |
+| 3 | U2148, N2186 and the full folder of steps are open bugs |
+| 1 | M2123 measures before a relayed van has heard from the depots |
+| 2 | X2159 and X2163 failed while other tests shared their cores. X2159 then passed once, and X2163 failed once and passed once. So depots that are starved of processor can still part |

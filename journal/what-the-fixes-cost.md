@@ -24,3 +24,20 @@ The last edit was later in two of three runs, which has not been traced. That ni
 | The depot's processor | 6.4 to 8.5 s | 6.2 to 7.5 s |
 
 So a small night of plain edits costs the same. That night has no review, splits, attachments or devices, and single saves and imports were not timed.
+
+## Release 0.5.0
+
+`larch-fleet --vans 30 --depots 2 --keys 3000000 --edits 5000` and `benches/scripts/time_program.sh 1000000` ran three times on each build, in turn, on an idle 32-core AMD EPYC. Every night reached the same root. The host kept the last run of 0.5.0 waiting.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| The night at the 99th percentile, s | 13.0, 13.1, 13.2 | 13.1, 12.7, 13.4 |
+| The busiest depot's processor, s | 15.5, 12.6, 13.4 | 12.9, 12.4, 13.3 |
+| Importing a million sorted rows, ms | 590, 526, 605 | 605, 565, 656 |
+| The same rows shuffled, ms | 942, 874, 960 | 915, 972, 1,038 |
+| Exporting them, ms | 142, 151, 171 | 150, 169, 198 |
+| `larch put`, ms | 9.0, 9.7, 9.7 | 8.7, 9.7, 13.6 |
+| **`larch get`, ms** | 5.4, 5.7, 5.8 | **7.1, 7.3, 9.3** |
+
+Only `get` is clearly slower, by about 1.6 ms for each run of the program. We did not trace that. A command that only reads now takes care not to upgrade the replica, which is the likeliest cause.
+Splits, review, reverts and check-ins were not timed.

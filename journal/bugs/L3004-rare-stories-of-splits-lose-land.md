@@ -50,6 +50,8 @@ These were traced, and no fix was built.
 Of 7,000 fresh stories, seeds 900000 to 906999, eight ended wrong. Five are the file that replaces a value which was saved again. The others are 900065, 904886 and 905391, which was then fixed. About 6% of commands were refused or warned, and no story without rival work had a conflict.
 Before these fixes, 15 of 5,000 others ended wrong.
 
+On the code of 0.5.0, two of 4,000 further stories ended wrong, and neither is traced. In seed 3002028, a van joined lots whose renumbering had been reverted, and two choices left land under no key. In 3000318, a join that was kept against a file's deletion has another value than the judge expects.
+
 ## What the judge also counts
 
 - A file that replaces a value which was saved again, as by a revert and a pick: seeds 801177, 803392, 861681 and 862082. That is a known issue of files.
